@@ -1,0 +1,81 @@
+"""What an operator does to the cluster while the faults go on."""
+import collections
+import itertools
+import random
+import threading
+import time
+
+from common import in_background, say, wait_for
+from faults import HANG_SECONDS
+from lib.log_faults import start_etcd
+
+SPLITS_MAX = 6
+QUOTA_TARGETS = [("table", "t"), ("table", "users"), ("kv",), ("namespace",)]
+
+
+class Operator:
+    """An order that a fault has made fail is counted only if it is given again and succeeds."""
+
+    def __init__(self, cluster, gateways, orders):
+        self.cluster, self.gateways, self.counts, self.stopping = cluster, gateways, collections.Counter(), threading.Event()
+        self.etcd = "switch" in orders and start_etcd(cluster)
+        self.thread = in_background(self._work, orders)
+
+    def stop(self):
+        self.stopping.set()
+        self.thread.join()
+
+    def _work(self, orders):
+        for name in itertools.cycle(orders):
+            if self.stopping.wait(random.uniform(1, 5)):
+                return
+            if status := self.cluster.status(*random.sample(self.cluster.nodes, len(self.cluster.nodes))):
+                self.counts[name] += bool(getattr(self, name)(random.choice(status["shards"])["id"]))
+
+    def _order(self, *words):
+        code, text = self.cluster.cli(*words, timeout=25)
+        say(int(time.time() * 1e6), *words, "->", code, text[:110].replace("\n", " "))
+        return code == 0
+
+    def _undo(self, *words):
+        wait_for(lambda: self._order(*words), HANG_SECONDS, pause=1)
+
+    def seal(self, shard):
+        return self._order("shard", "seal", shard)
+
+    def split(self, shard):
+        return self.counts["split"] < SPLITS_MAX and self._order("shard", "split", shard)
+
+    def index(self, _):
+        return self._order("table", "index", "t", "sum", *["--drop"] * (self.counts["index"] % 2))
+
+    def lease(self, _):
+        return self._order("layer", ("enable", "disable")[self.counts["lease"] % 2], "lease")
+
+    def switch(self, shard):
+        return self._order("log", "switch", shard, random.choice(["native", f"etcd://{self.etcd}"]))
+
+    def move(self, shard):
+        if self.gateways and shard == "s1":
+            shard = "s2"
+        has_moved = self._order("shard", "move", shard, ",".join(node.id for node in random.sample(self.cluster.nodes, 5)))
+        self._order("shard", "unpin", shard)
+        return has_moved
+
+    def drain(self, _):
+        is_drained = self._order("node", "drain", node := random.choice(self.cluster.nodes))
+        self._undo("node", "drain", node, "--cancel")
+        return is_drained
+
+    def _quota(self, *limit):
+        were_set = [self._order("quota", "set", *target, *limit) for target in QUOTA_TARGETS]
+        self.stopping.wait(6)
+        for target in QUOTA_TARGETS:
+            wait_for(lambda: self._order("quota", "remove", *target) or "no quota" in self.cluster.cli("quota", "remove", *target)[1], HANG_SECONDS, pause=1)
+        return any(were_set)
+
+    def rate_quota(self, _):
+        return self._quota("--rate", 100)
+
+    def space_quota(self, _):
+        return self._quota("--space", "1KiB")

@@ -1,0 +1,148 @@
+// The recorder notes what clients of all three databases send and are told, and checks that record. See ../README.md.
+package main
+
+import (
+	"bufio"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const usage = `usage: recorder [OPTION...] COMMAND
+  load CLUSTER.json RECORD          until standard input ends; then it reads everything back
+  restored CLUSTER.json RECORD MS   adds what a restore to that moment has, as reads at that moment
+  check RECORD                      prints how much each check judged, and what it found
+`
+
+var (
+	certs    = flag.String("certs", "", "the folder of certificates, if the cluster has TLS")
+	gateways = flag.String("gateways", "", "the nodes that ZooKeeper's and etcd's clients call, with commas (default: all)")
+	withBulk = flag.Bool("bulk", false, "add much data, and commands that take many steps")
+	suffix   = flag.String("suffix", "", "read only tables, which were restored under names that end in this")
+)
+
+func main() {
+	flag.Usage = func() { fmt.Fprint(os.Stderr, usage); flag.PrintDefaults() }
+	flag.Parse()
+	switch args := flag.Args(); {
+	case len(args) == 3 && args[0] == "load":
+		connect(args[1])
+		runLoad()
+		must(record.save(args[2]))
+	case len(args) == 4 && args[0] == "restored":
+		connect(args[1])
+		original, err := load(args[2])
+		must(err)
+		momentMs, err := strconv.ParseInt(args[3], 10, 64)
+		must(err)
+		addRestored(original, momentMs)
+		must(original.save(args[2]))
+	case len(args) == 2 && args[0] == "check":
+		r, err := load(args[1])
+		must(err)
+		report(r)
+	default:
+		flag.Usage()
+		os.Exit(2)
+	}
+}
+
+func must(err error) {
+	if err != nil {
+		fmt.Println("ERROR:", err)
+		os.Exit(2)
+	}
+}
+
+// runLoad answers each line of its input: "served" once every database has taken more writes, and "upgraded" at once.
+func runLoad() {
+	readBacks := []func(){startTable(), startAccounts(), startKV(), startZooKeeper()}
+	if *withBulk {
+		startBulk()
+	}
+	fmt.Println("loading")
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); fmt.Println(lines.Text()) {
+		if lines.Text() == "upgraded" {
+			record.UpgradedAt = now()
+		} else {
+			awaitService()
+		}
+	}
+	isStopping.Store(true)
+	workers.Wait()
+	for _, readBack := range readBacks {
+		readBack()
+	}
+}
+
+func awaitService() {
+	counts := func() map[string]int {
+		recordLock.Lock()
+		defer recordLock.Unlock()
+		return maps.Clone(answered)
+	}
+	before := counts()
+	for _, db := range []string{"table", "accounts", "kv", "zk"} {
+		expect("service", eventually(func() bool { return counts()[db] >= before[db]+10 }), "a database takes no writes", db)
+	}
+}
+
+// addRestored makes the reads of a restored cluster look as if they had been made at its moment.
+func addRestored(original *Record, momentMs int64) {
+	const labelLag, labelLead = 2*second + 10_000, 10_000
+	readTable()
+	readAccounts()
+	if *suffix == "" {
+		readKV()
+		readZooKeeper()
+		expectNewVersions(original)
+	}
+	// A point's label is up to 2 s later than its instant. And a point that has a write has all that was acknowledged before that was sent.
+	earliest, latest, byID := momentMs*1000-labelLag, momentMs*1000+labelLead, original.byID()
+	for _, o := range record.Ops {
+		var writers []int64
+		for _, row := range o.Rows {
+			writers = append(writers, row.Writer, row.Updater)
+		}
+		for _, found := range o.Found {
+			writers = append(writers, found.Profile.Writer)
+		}
+		for _, id := range writers {
+			if write := byID[id]; write != nil {
+				earliest = min(max(earliest, write.Start), latest)
+			}
+		}
+	}
+	for _, o := range record.Ops {
+		o.Start, o.End, o.Via = earliest, latest, "restore"
+	}
+	original.Ops = append(original.Ops, record.Ops...)
+	original.Findings = append(original.Findings, record.Findings...)
+	for check, count := range record.Compared {
+		original.Compared[check] += count
+	}
+}
+
+func report(r *Record) {
+	const shownMax = 3
+	judged, findings := check(r)
+	outcomes := map[string]int{}
+	for _, o := range r.Ops {
+		outcomes[fmt.Sprint(o.DB, " ", o.Kind, " ", o.Outcome)]++
+	}
+	fmt.Printf("%v\nCOUNT calls %d\n", outcomes, len(r.Ops))
+	for _, name := range slices.Sorted(maps.Keys(judged)) {
+		fmt.Println("COUNT", name, judged[name])
+	}
+	shown := map[string]int{}
+	for _, it := range findings {
+		if shown[it.What]++; shown[it.What] <= shownMax {
+			fmt.Printf("BROKEN %s: %s: %.1500s\n", it.Check, it.What, strings.ReplaceAll(it.Evidence, "\n", " "))
+		}
+	}
+	os.Exit(min(len(findings), 1))
+}

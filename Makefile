@@ -61,7 +61,7 @@ quick-lint: tools
 	for script in etcd-speed generate-docs floods test; do $(LINTERS)/mypy --strict --cache-dir target/mypy scripts/$$script || exit; done
 	for script in benchmark kestrel; do $(LINTERS)/mypy --strict --cache-dir target/mypy scripts/$$script scripts/benchmarks || exit; done
 	! gofmt -l testing clients/go | grep .
-	for module in audit referee compat/etcd; do go vet -C testing/$$module ./... || exit; done
+	for module in audit referee witness/recorder compat/etcd; do go vet -C testing/$$module ./... || exit; done
 	go vet -C clients/go ./...
 	cargo fmt --all --check
 
@@ -88,6 +88,7 @@ doc-tests: alone-tests
 
 go-tests: tools
 	go test -C testing/audit ./...
+	go test -C testing/witness/recorder ./...
 	go test -C testing/referee ./check ./workload
 
 last-release: alone-tests
@@ -96,6 +97,7 @@ last-release: alone-tests
 # Whatever reads a real clock runs in turn, so that none of it meets more load than it was written for.
 audit: real-tests
 	testing/audit/short
+	testing/witness/run short
 
 scripts: audit last-release
 	testing/defects/run promises mended open

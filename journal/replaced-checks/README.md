@@ -62,3 +62,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [A second reading of checks that changed after 59003223](checks-since-59003223.md)
 - [Checks that need a join to fail after its admission](joins-that-fail-late.md)
 - [Scenes that raced](two-scenes-that-raced.md)
+- [The witness replaces two recorders of transactions, and `restore_points` gets disks of its own](recorders-that-the-witness-covers.md)

@@ -14,11 +14,11 @@ QUOTA_TARGETS = [("table", "t"), ("table", "users"), ("kv",), ("namespace",)]
 
 
 class Operator:
-    """An order that a fault has made fail is counted only if it is given again and succeeds."""
+    """An order that fails is given again, twice at most. Only those that succeed are counted."""
 
     def __init__(self, cluster, gateways, orders):
         self.cluster, self.gateways, self.counts, self.stopping = cluster, gateways, collections.Counter(), threading.Event()
-        self.etcd = "switch" in orders and start_etcd(cluster)
+        self.etcd, self.turns = "switch" in orders and start_etcd(cluster), 0
         self.thread = in_background(self._work, orders)
 
     def stop(self):
@@ -27,10 +27,14 @@ class Operator:
 
     def _work(self, orders):
         for name in itertools.cycle(orders):
-            if self.stopping.wait(random.uniform(1, 5)):
-                return
-            if status := self.cluster.status(*random.sample(self.cluster.nodes, len(self.cluster.nodes))):
-                self.counts[name] += bool(getattr(self, name)(random.choice(status["shards"])["id"]))
+            for _ in range(3):
+                if self.stopping.wait(random.uniform(1, 4)):
+                    return
+                status = self.cluster.status(*random.sample(self.cluster.nodes, len(self.cluster.nodes)))
+                if status and getattr(self, name)(random.choice(status["shards"])["id"]):
+                    self.counts[name] += 1
+                    break
+            self.turns += 1
 
     def _order(self, *words):
         code, text = self.cluster.cli(*words, timeout=25)
@@ -44,7 +48,7 @@ class Operator:
         return self._order("shard", "seal", shard)
 
     def split(self, shard):
-        return self.counts["split"] < SPLITS_MAX and self._order("shard", "split", shard)
+        return self._order("shard", "split" if self.counts["split"] < SPLITS_MAX else "seal", shard)
 
     def index(self, _):
         return self._order("table", "index", "t", "sum", *["--drop"] * (self.counts["index"] % 2))

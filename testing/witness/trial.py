@@ -131,13 +131,13 @@ class Trial:
         self._tell_recorder("served")
         began, operator = time.time(), Operator(self.cluster, self.gateways, scene.orders)
         for turn, name in enumerate(itertools.cycle(scene.faults)):
-            if turn >= len(scene.faults) and time.time() > began + scene.seconds:
+            if turn >= len(scene.faults) and operator.turns >= len(scene.orders) and time.time() > began + scene.seconds:
                 break
             time.sleep(random.uniform(0.3, 3))
-            if name == "remove":
-                operator.stop()
             self.faults.strike(name)
         operator.stop()
+        for name in scene.last_faults:
+            self.faults.strike(name)
         self._tell_recorder("served")
         self.counts += operator.counts
         return began, time.time()

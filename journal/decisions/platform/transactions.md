@@ -33,7 +33,7 @@ The cure had to be one layer, for every sharded database, and cost nothing while
 - The simulation `transactions` passed 297 of 300 seeds, with no wrong answer. The other three ran for 240 to 400 s of repairs, while their clients grew the stores to a size
   that a snapshot of 15 KB a second could not send in time. Clients now slow down after twice the faults' time.
 - With reads that ignore intents, three of nine seeds failed the checker.
-- [A checker that knows nothing of Stratum](../../../testing/promises/serial_order.py) judges what HTTP clients were told, through an upgrade, kills, pauses, cuts, splits and moves. It catches three planted faults.
+- A checker that knows nothing of Stratum, which [the witness has replaced](../../replaced-checks/recorders-that-the-witness-covers.md), judges what HTTP clients were told, through an upgrade, kills, pauses, cuts, splits and moves. It catches three planted faults.
 - `restored-transactions` passed 60 seeds. [A script](../../../testing/promises/transactions.py) does the same on processes, and also loses a decider's shard.
 
 ## Figures

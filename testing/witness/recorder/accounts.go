@@ -321,7 +321,11 @@ func startAccounts() (readBack func()) {
 	}
 	loop(2, 60, func() { readTogether(oneOf(2, 3, 3, 3, accounts)) })
 	loop(3, 20, func() { oneOf(getCount, scanAccount)(rand.IntN(accounts)) })
-	loop(3, 20, func() { lookUp("email", 1+rand.Int64N(emails)) })
+	loop(3, 20, func() {
+		if isEmailIndexed.Load() {
+			lookUp("email", 1+rand.Int64N(emails))
+		}
+	})
 	loop(2, 60, func() { lookUp("team", rand.Int64N(teams)) })
 	return func() {
 		readAccounts()

@@ -2,6 +2,7 @@ package main
 
 import (
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -21,7 +22,7 @@ func check(r *Record) (judged map[string]int, findings []Finding) {
 	c.checkKV()
 	c.checkZooKeeper()
 	c.checkRetries()
-	c.checkQuotas()
+	c.checkErrors()
 	return c.judged, c.findings
 }
 
@@ -129,9 +130,15 @@ func (c *checker) checkRetries() {
 	}
 }
 
-// That a refusal has no effect is checked for every cause alike.
-func (c *checker) checkQuotas() {
+var rejection = regexp.MustCompile(`code = (InvalidArgument|NotFound|Unimplemented)|invalid call|no such table|status [45]\d\d`)
+
+// That a refusal has no effect is checked for every cause alike, with the writes.
+func (c *checker) checkErrors() {
 	for _, o := range c.Ops {
+		// The index on teams comes and goes.
+		if (o.DB == "table" || o.DB == "accounts" && o.Kind != "team") && o.Start > c.UpgradedAt && !o.isRestored() {
+			c.expect("service", !rejection.MatchString(o.Err), o.DB+": a valid call was rejected", o)
+		}
 		if o.IsOverQuota {
 			onlyDeletes := o.Mutations != nil && !slices.ContainsFunc(o.Mutations, func(m Mutation) bool { return m.Kind != "delete" })
 			c.expect("quotas", !onlyDeletes, "a quota refused a delete", o)

@@ -292,7 +292,7 @@ func (c *accountChecker) checkDuplicate(o *Op) {
 		isRepeated := part.Email > 0 && slices.ContainsFunc(o.Parts[:i], func(it Part) bool { return it.Email == part.Email })
 		isTaken = isTaken || isRepeated || slices.ContainsFunc(c.spells[part.Email], func(s spell) bool { return !o.partFor(s.account).IsWrite && s.mayMeet(o) })
 	}
-	c.expect("global-indexes", isTaken, "accounts: free emails were called duplicates", o)
+	c.expect("duplicates", isTaken, "accounts: free emails were called duplicates", o)
 }
 
 func (c *accountChecker) checkLookUp(o *Op) {

@@ -190,6 +190,7 @@ var forgeries = map[string]struct {
 		o.Parts[o.Failed].Test = pb.Condition_TEST_PRESENT
 		return true
 	})},
+	"accounts: a valid call is rejected":    {"service", "valid", forgeOps("accounts", "write", Unknown, func(_ *Record, o *Op) bool { o.Err = "code = InvalidArgument"; return true })},
 	"accounts: a retry with another answer": {"retries", "another", forgeOps("accounts", "retry", OK, told(Duplicate))},
 	"accounts: a false look-up":             {"global-indexes", "false row", forgeAll("accounts", "email", func(o *Op) { o.From = o.From%emails + 1 })},
 	"accounts: a look-up finds nothing":     {"global-indexes", "steady", forgeOps("accounts", "email", OK, func(_ *Record, o *Op) bool { return when(o.Found != nil, func() { o.Found = nil }) })},
@@ -197,8 +198,9 @@ var forgeries = map[string]struct {
 		o.Found = append(o.Found, o.Found...)
 		return true
 	})},
-	"accounts: a false duplicate": {"global-indexes", "free", forgeOps("accounts", "write", Duplicate, func(_ *Record, o *Op) bool {
-		return when(len(o.Parts) == 1, func() { o.Parts[0].Email = emails + 1 })
+	"accounts: a false duplicate": {"duplicates", "free", forgeOps("accounts", "write", Duplicate, func(_ *Record, o *Op) bool {
+		o.Parts = []Part{{IsWrite: true, Email: emails + 1}}
+		return true
 	})},
 	// Every use of one email becomes a use of another.
 	"accounts: an email that two have": {"global-indexes", "two had", func(r *Record) {

@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	users, accounts = 20, 28 // The rest are funds.
-	emails, teams   = 30, 3
+	users, accounts = 40, 60 // The rest are funds.
+	emails, teams   = 50, 3
 	noEmail         = -1
 )
 
@@ -210,7 +210,12 @@ func accountWriter(draw func() []Part) func() {
 		o.Parts = parts
 		request := o.transactRequest(id)
 		sendAs := func(o *Op) {
-			s.send(o, tries, func() error { return o.takeAnswer(send(anyDeadline(), o, request)) })
+			s.send(o, tries, func() error {
+				if o.Err != "" && tries > 3 && !oneIn(3) {
+					return o.takeAnswer(send(within(20000), o, request))
+				}
+				return o.takeAnswer(send(anyDeadline(), o, request))
+			})
 		}
 		if sendAs(o); id != nil && o.Outcome != Unknown && o.Outcome != Refused && oneIn(8) {
 			again := begin("accounts", "retry")
@@ -220,11 +225,11 @@ func accountWriter(draw func() []Part) func() {
 	}
 }
 
-func readTogether(count int) error {
+func readTogether(ctx context.Context, count int) error {
 	o := begin("accounts", "read")
 	o.Parts = readingParts(count)
 	send := oneOf(transactByGRPC, transactByHTTP, transactByGoClient)
-	return doneReading(o, o.takeAnswer(send(anyDeadline(), o, o.transactRequest(nil))))
+	return doneReading(o, o.takeAnswer(send(ctx, o, o.transactRequest(nil))))
 }
 
 func getCount(account int) error {
@@ -286,7 +291,7 @@ func postingsOf(table string, cursor []byte) (postings []Posting) {
 }
 
 func readAccounts() {
-	insist("read all accounts", func() error { return readTogether(accounts) })
+	insist("read all accounts", func() error { return readTogether(within(20000), accounts) })
 	var described stratum.Description
 	insist("describe a table", func() (err error) {
 		described, err = goClient.Table(accountTable(0)).Describe(within(5000))
@@ -315,11 +320,12 @@ func startAccounts() (readBack func()) {
 	usersTable, usersCursor := createTable(accountTable(0))
 	_, fundsCursor := createTable(accountTable(users))
 	loop(1, 500, func() { keepIndexes(usersTable) })
-	for range 5 {
-		loop(1, 20, accountWriter(drawTransfer))
-		loop(1, 30, accountWriter(drawEmails))
+	for range 4 {
+		loop(1, 15, accountWriter(drawTransfer))
+		loop(1, 20, accountWriter(drawEmails))
 	}
-	loop(2, 60, func() { readTogether(oneOf(2, 3, 3, 3, accounts)) })
+	loop(2, 40, func() { readTogether(anyDeadline(), oneOf(2, 3, 5)) })
+	loop(1, 1500, func() { readTogether(within(8000), accounts) })
 	loop(3, 20, func() { oneOf(getCount, scanAccount)(rand.IntN(accounts)) })
 	loop(3, 20, func() {
 		if isEmailIndexed.Load() {

@@ -202,9 +202,9 @@ var forgeries = map[string]struct {
 		o.Parts = []Part{{IsWrite: true, Email: emails + 1}}
 		return true
 	})},
-	// Every use of one email becomes a use of another.
+	// Half of the emails are taken for the other half.
 	"accounts: an email that two have": {"global-indexes", "two had", func(r *Record) {
-		merge := func(email *int64) { when(*email == 2, func() { *email = 1 }) }
+		merge := func(email *int64) { when(*email > emails/2, func() { *email -= emails / 2 }) }
 		for i := range r.AccountHistory {
 			merge(&r.AccountHistory[i].Profile.Email)
 		}
@@ -234,7 +234,7 @@ var forgeries = map[string]struct {
 	})},
 	"kv: a refused write":  {"refusals", "kv", forgeOps("kv", "write", OK, told(Refused))},
 	"kv: a lost write":     {"saved", "kv", forgeOps("kv", "write", OK, neverApplied)},
-	"kv: an early lease":   {"leases", "early", forgeAll("kv", "lease", func(o *Op) { o.AliveUntil += 2 * second })},
+	"kv: an early lease":   {"leases", "early", forgeAll("kv", "lease", func(o *Op) { o.AliveUntil += 5 * second })},
 	"kv: a watch's gap":    {"kv-watches", "gap", forgeWatches("kv", func(b *Batch) { b.Rows, b.IsSynced = nil, false })},
 	"kv: early progress":   {"kv-watches", "progress", forgeWatches("kv", func(b *Batch) { b.IsSynced, b.Revision = true, b.Revision+100 })},
 	"kv: an early restore": {"restores", "kv", forgeRestored("kv", "range", delay)},

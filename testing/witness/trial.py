@@ -64,7 +64,7 @@ class Trial:
         return need(wait_for(lambda: [text for code, text in [self.cluster.cli(*words)] if code == 0], HANG_SECONDS), f"{words} keeps failing")[0]
 
     def _recorder(self, cluster, *words):
-        return [RECORDER, *["-certs", f"{cluster.dir}/certs"] * cluster.tls, *map(str, words)]
+        return [RECORDER, *["-certs", f"{cluster.dir}/certs"] * self.scene.tls, *map(str, words)]
 
     def _tell_recorder(self, word):
         print(word, file=self.recorder.stdin, flush=True)

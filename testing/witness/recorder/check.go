@@ -130,7 +130,7 @@ func (c *checker) checkRetries() {
 	}
 }
 
-var rejection = regexp.MustCompile(`code = (InvalidArgument|NotFound|Unimplemented)|invalid call|no such table|status [45]\d\d`)
+var rejection = regexp.MustCompile(`code = (InvalidArgument|NotFound|Unimplemented)|invalid call|no such table|status (400|404|500)`)
 
 // That a refusal has no effect is checked for every cause alike, with the writes.
 func (c *checker) checkErrors() {

@@ -228,6 +228,8 @@ func (z *zkSession) ping() bool {
 	reply, err := z.receive(4 * time.Second)
 	if err != nil {
 		z.disconnect()
+		return false
 	}
-	return err == nil && reply.takeInt() == xidPing
+	xid, _, code := reply.takeInt(), reply.takeLong(), reply.takeInt()
+	return xid == xidPing && code == 0
 }

@@ -89,8 +89,8 @@ class Trial:
         return referee
 
     def judge_load_beside(self, load):
-        code, report = load.wait(), self.cluster.output("beside")
-        print(report[-4000:])
+        code = load.wait()
+        print(self.cluster.output("beside", errors=code != 0))
         need(code in (0, 1), f"the load beside ended with {code}")
         if code:
             raise Broken("load-beside", "it found a broken promise, as its report says above")

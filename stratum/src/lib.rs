@@ -6,6 +6,9 @@
 //! prelude    what a database of your own imports
 //! ```
 
+#[macro_use]
+mod printing;
+
 pub mod admin_client;
 pub mod cluster_file;
 pub mod commands;

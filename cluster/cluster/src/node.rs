@@ -105,6 +105,12 @@ impl Drop for StopServing {
 }
 
 impl Node {
+    /// For what the node itself holds, which must not keep it alive.
+    pub(crate) fn downgrade(&self) -> impl Fn() -> Option<Self> + Send + Sync + use<> {
+        let inner = Arc::downgrade(&self.0);
+        move || inner.upgrade().map(Self)
+    }
+
     /// Recovers what is on the disk, and waits for no other node, but for room if the disk is full.
     /// The node runs for as long as the task is kept.
     pub async fn start(host: Host, settings: Settings) -> io::Result<(Self, Task)> {

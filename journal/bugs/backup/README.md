@@ -56,3 +56,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A late `instance restore` brought back a dropped instance](late-restore-revived-an-instance.md)
 - [A moment that `backup wait` printed had a later write](printed-moment-had-a-later-write.md)
 - [Before format 5, a lease's end in doubt was restored too early](lease-end-in-doubt-restored-early.md)
+- [A child shard was restored from the wrong history of its parent](child-built-from-another-history.md)

@@ -53,7 +53,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Large deletions in a row held back earlier events](deletions-in-a-row-held-watchers.md)
 - [An empty `:authority` was refused](empty-authority-refused.md)
 - [A large lease's end cancelled or delayed watchers of other keys](large-revision-cost-every-watcher.md)
-- [The end of a lease of long keys fills disks that are at their budget (open)](lease-end-fills-disks.md)
+- [The end of a lease of long keys fills disks that are at their budget](lease-end-fills-disks.md)
 - [A compaction ended an election's observer](observer-ended-by-compaction.md)
 - [A session had ended, and some of its nodes were still read](half-ended-session.md)
 - [A write met the nodes of a session that had ended](write-met-a-half-ended-session.md)

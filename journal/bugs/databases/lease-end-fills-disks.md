@@ -1,6 +1,6 @@
-# The end of a lease of long keys fills disks that are at their budget (open)
+# The end of a lease of long keys fills disks that are at their budget
 
-Found by an independent tester (a model): `lease_end_fills_disks`, which is expected to fail, and can pass by chance.
+Found by an independent tester (a model): `lease_end_fills_disks`, which could pass by chance.
 
 ## How it showed
 65,000 keys of 1 KB had filled three disks of 500 MB. Their lease ended, and the free room went from 270 MB to none. Puts were still refused two minutes after a compaction.
@@ -9,9 +9,26 @@ Found by an independent tester (a model): `lease_end_fills_disks`, which is expe
 Recording one key's deletion writes the key four times: as a change, a past version and two tombstones. No quota holds those steps back.
 In one run the store's files were listed each second. The deletion took them from 194 to 274 MB. RocksDB then merged all of them at once, which needs as much again, and ran out at 475 MB.
 
-## Why it is open
-Pacing the steps, as a drop's are, lets merges run between them. But the history still gains two copies of each key for the two that it loses, and watchers of those keys would wait for minutes.
-The sound rule is to set aside at each put what its deletion will take, which changes the disk budget of all three databases.
+## Fix
+The jobs' driver paces every step by the rows that it has put, as it did a drop's by the rows that it named. A job whose last step put little goes on freely, so etcd's sweep
+is not held up by the deletion that it is to make room for. From format 8 a lease's steps on full disks take 64 KB of keys, and its first, which nothing paces, 8 KB.
+
+We had turned pacing down, since the history gains two copies of each key for the two that it loses. That was the wrong test: no net growth is enough, if merges run between the steps.
+And a compaction frees the puts' changes at once, which is a third of the store.
+
+| 68,000 keys, no compaction, 60 s, one run each | the fewest free MB on each disk | a put is taken after |
+| --- | --- | --- |
+| before, one lease | 0, 0, 0 | not in 60 s |
+| before, 100 leases | 0, 17, 5 | 0.2 s |
+| first try, one lease | 47, 47, 47 | 2.3 s |
+| first try, 100 leases | 0, 0, 7 | not in 60 s |
+| now, one lease | 44, 44, 45 | 1.8 s |
+| now, 100 leases | 47, 48, 47 | 2.0 s |
+
+The first try held a job back only once it had shown itself heavy, and took 64 KB in the first step too. So each lease had two free steps. Now a job waits until it has shown itself light.
+
+## Cost
+On full disks about 128 KB of keys are recorded a second, and watchers of those keys wait for the last. Tens of thousands of leases with one long key each are still not paced.
 
 ## A fix that was taken back
 Each put did set that aside: four or five times its key, added up in kv's totals. A node's budget counted the sum as unflushed. The script then passed, and its disks took 26,000 keys where they had taken 68,000.
@@ -19,4 +36,4 @@ Each put did set that aside: four or five times its key, added up in kv's totals
 An independent tester broke it with `restored_kv_overdraws_empty_disks`. The sum arrives all at once with a store that is restored or moved, and no check of room knew of it. It also went by the keys' length, though they may compress to nothing.
 So two restores of 25 MB of keys stopped all locks, on disks that were three quarters empty. That takes less than the old bug does.
 
-To refuse only kv's own puts would let tables stop etcd's locks, by using up the room first. Another try must count the sum in a shard's size for every check of room, and scale it by how well the store compresses.
+To refuse only kv's own puts would let tables stop etcd's locks, by using up the room first.

@@ -20,6 +20,7 @@ stories!(points:
     an_idle_cluster_gets_no_entry_and_one_batch_of_points_a_round,
     an_upgrade_leaves_no_hole_and_the_moments_expire_after_it,
     a_moment_has_nothing_that_was_shipped_only_for_points,
+    a_child_is_built_from_the_history_in_which_it_forked,
     a_backup_goes_on_after_two_recoveries_that_miss_each_other,
 );
 

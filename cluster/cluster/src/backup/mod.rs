@@ -184,14 +184,21 @@ impl Backups {
         let empty = (!first_shards.contains(&shard))
             .then_some(Origin { start: Mark::default(), fork: None });
         let (parent, split) = (self.node.map().ancestors(shard).next(), replica.layer::<Split>());
+        let node = self.node.downgrade();
         Arc::new(move || {
-            let split = split.clone();
+            let (split, log) = (split.clone(), parent.and_then(|it| node()?.log(it)));
             Box::pin(async move {
                 let Some((parent, split)) = parent.zip(split) else {
                     return Ok(empty);
                 };
-                let fork = split.find_fork(shard).await?;
-                Ok(fork.map(|(start, after)| Origin { start, fork: Some((parent, after)) }))
+                let Some(((start, after), log)) = split.find_fork(shard).await?.zip(log) else {
+                    return Ok(None);
+                };
+                // The parent's archive may come to hold other histories that pass this position.
+                let is_known =
+                    log.committed() >= after || log.barrier().await.is_ok_and(|tail| tail >= after);
+                let mark = log.chain().mark_at(after).filter(|_| is_known);
+                Ok(mark.map(|mark| Origin { start, fork: Some((parent, mark)) }))
             })
         })
     }

@@ -113,7 +113,9 @@ impl PointIndex {
     ) -> Result<(), BackupError> {
         for &child in parts.keys() {
             if let Some((parent, after)) = self.catalogs.fork_of(child).await?
-                && parts.get(&parent).is_some_and(|it| it.is_behind && it.mark.position < after)
+                && parts
+                    .get(&parent)
+                    .is_some_and(|it| it.is_behind && it.mark.position < after.position)
             {
                 return Err(BackupError::Refused(format!(
                     "in point {}, {parent} is from before it gave rows to {child}; take an earlier point",

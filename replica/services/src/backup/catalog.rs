@@ -1,6 +1,6 @@
 //! What a vault has of one shard, going by the names of its objects.
 
-use stratum_stack::{Mark, Position};
+use stratum_stack::Mark;
 use stratum_types::LogId;
 
 use super::objects::{Base, Point, Shipment};
@@ -52,43 +52,23 @@ impl Catalog {
     }
 
     /// The log from `start` to the shipment that reaches `goal`, if it is all there.
-    pub fn run_to(&self, start: Point, goal: Goal) -> Option<Run> {
-        let position = goal.position();
+    pub fn run_to(&self, start: Point, goal: Mark) -> Option<Run> {
+        let position = goal.position;
         let needed = self.shipments.iter().copied().filter(|it| it.from.position() < position);
         let mut run = Run::joined(start, &Vec::from_iter(needed.filter(|it| it.end() > start)));
-        let has_goal = match goal {
-            Goal::Mark(mark) => run.contains(Point { mark, ..start }),
-            Goal::Fork(_) => (start.position()..=run.end().position()).contains(&position),
-        };
+        let has_goal = run.contains(Point { mark: goal, ..start });
         let before = run.shipments.partition_point(|it| it.end().position() < position);
         run.shipments.truncate(before + 1);
         has_goal.then_some(run)
     }
 
     /// The latest base from which the log is there up to `goal`, with that log.
-    pub fn base_for(&self, goal: Goal) -> Option<(Base, Run)> {
-        let mut bases = self.bases.iter().rev().filter(|it| it.point.position() <= goal.position());
+    pub fn base_for(&self, goal: Mark) -> Option<(Base, Run)> {
+        let mut bases = self.bases.iter().rev().filter(|it| it.point.position() <= goal.position);
         bases.find_map(|&base| Some((base, self.run_to(base.point, goal)?)))
     }
 
     pub fn hole_after(&self, run: &Run) -> String {
         format!("the log of {} from position {}", self.shard, run.end().position())
-    }
-}
-
-/// How far a shard is to be played.
-#[derive(Clone, Copy)]
-pub(super) enum Goal {
-    Mark(Mark),
-    /// Just past the entry that made a child shard. The replay shows whether it is the right one.
-    Fork(Position),
-}
-
-impl Goal {
-    pub fn position(self) -> Position {
-        match self {
-            Self::Mark(mark) => mark.position,
-            Self::Fork(position) => position,
-        }
     }
 }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use stratum_stack::{Mark, Position};
 use stratum_types::LogId;
 
-use super::catalog::{Catalog, Goal};
+use super::catalog::Catalog;
 use super::objects::{Base, End, Origin, Point};
 use super::restore::{Limit, Start};
 use super::{BackupError, Recipe, Vault};
@@ -44,32 +44,28 @@ impl Catalogs {
         Ok(self.listed.lock().entry(shard).or_insert(listed).clone())
     }
 
-    /// It fails as incomplete if the log is not there up to `mark`, or has nothing to start from.
-    pub async fn recipe(&self, shard: LogId, mark: Mark) -> Result<Recipe, BackupError> {
-        self.recipe_to(shard, Goal::Mark(mark)).await
-    }
-
-    async fn recipe_to(&self, shard: LogId, goal: Goal) -> Result<Recipe, BackupError> {
-        let (listed, limit) = (self.of(shard).await?, Limit::Position(goal.position()));
+    /// It fails as incomplete if the log is not there up to `goal`, or has nothing to start from.
+    pub async fn recipe(&self, shard: LogId, goal: Mark) -> Result<Recipe, BackupError> {
+        let (listed, limit) = (self.of(shard).await?, Limit::Position(goal.position));
         if let Some((base, run)) = listed.catalog.base_for(goal) {
             return Ok(Recipe { shard, start: Start::Base(base), run, limit, is_behind: false });
         }
         let from = |origin: Origin| Some((origin, listed.catalog.run_to(origin.point(), goal)?));
         let Some((origin, run)) = listed.origin.clone()?.and_then(from) else {
-            return Err(BackupError::Incomplete(listed.lack(goal.position())));
+            return Err(BackupError::Incomplete(listed.lack(goal.position)));
         };
         let start = match origin.fork {
             None => Start::Empty,
             Some((parent, after)) => {
-                let recipe = Box::pin(self.recipe_to(parent, Goal::Fork(after))).await?;
+                let recipe = Box::pin(self.recipe(parent, after)).await?;
                 Start::Fork(Box::new(recipe))
             }
         };
         Ok(Recipe { shard, start, run, limit, is_behind: false })
     }
 
-    /// The shard's parent, and its position just after the fork, if the archive tells.
-    pub async fn fork_of(&self, shard: LogId) -> Result<Option<(LogId, Position)>, BackupError> {
+    /// The shard's parent, and its mark just after the fork, if the archive tells.
+    pub async fn fork_of(&self, shard: LogId) -> Result<Option<(LogId, Mark)>, BackupError> {
         Ok(self.of(shard).await?.origin.iter().flatten().find_map(|origin| origin.fork))
     }
 
@@ -94,7 +90,7 @@ impl Catalogs {
     /// if the first can.
     pub async fn joins(&self, shard: LogId, first: Mark, last: Mark) -> Result<bool, BackupError> {
         let (listed, start) = (self.of(shard).await?, self.recipe(shard, first).await?.run.start);
-        Ok(listed.catalog.run_to(start, Goal::Mark(last)).is_some())
+        Ok(listed.catalog.run_to(start, last).is_some())
     }
 
     /// Fails if the latest that was shipped is no longer all there. Returns whether any has been.
@@ -130,16 +126,15 @@ fn unless_unavailable<T>(
 /// Deletes what it takes to restore each shard to before its mark in `oldest`. A child shard that is
 /// still built from its parent keeps what that needs. `testing/models/src/archive.rs` checks this.
 pub async fn prune(vault: &Vault, oldest: BTreeMap<LogId, Mark>) -> Result<(), BackupError> {
-    let mut goals = BTreeMap::<LogId, Vec<Goal>>::new();
-    let mut open =
-        Vec::from_iter(oldest.into_iter().map(|(shard, mark)| (shard, Goal::Mark(mark))));
+    let mut goals = BTreeMap::<LogId, Vec<Mark>>::new();
+    let mut open = Vec::from_iter(oldest);
     while let Some((shard, goal)) = open.pop() {
         goals.entry(shard).or_default().push(goal);
         // An origin is deleted once a base has taken its place, so most shards are not listed here.
         if let Some((parent, after)) = Origin::read(vault, shard).await?.and_then(|it| it.fork)
             && sound_base_for(vault, &Catalog::list(vault, shard).await?, goal).await?.is_none()
         {
-            open.push((parent, Goal::Fork(after)));
+            open.push((parent, after));
         }
     }
     let mut outcome = Ok(());
@@ -153,17 +148,17 @@ pub async fn prune(vault: &Vault, oldest: BTreeMap<LogId, Mark>) -> Result<(), B
 async fn sound_base_for(
     vault: &Vault,
     catalog: &Catalog,
-    goal: Goal,
+    goal: Mark,
 ) -> Result<Option<Base>, BackupError> {
     let Some((base, _)) = catalog.base_for(goal) else { return Ok(None) };
     let is_sound = super::vault::is_there(base.check_parts(vault, catalog.shard).await)?;
     Ok(is_sound.then_some(base))
 }
 
-async fn prune_shard(vault: &Vault, shard: LogId, goals: &[Goal]) -> Result<(), BackupError> {
+async fn prune_shard(vault: &Vault, shard: LogId, goals: &[Mark]) -> Result<(), BackupError> {
     // The log's listing is long, so it is read only when a base or the origin may go.
     let (bases, origin) = (Base::list(vault, shard).await?, Origin::read(vault, shard).await?);
-    let is_old = |base: &&Base| goals.iter().all(|goal| base.point.position() <= goal.position());
+    let is_old = |base: &&Base| goals.iter().all(|goal| base.point.position() <= goal.position);
     if bases.iter().filter(is_old).count() + usize::from(origin.is_some()) < 2 {
         return Ok(());
     }

@@ -55,8 +55,8 @@ pub(super) struct Shipment {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
     pub start: Mark,
-    /// The parent shard, and its position just after the fork. With none, the store began empty.
-    pub fork: Option<(LogId, Position)>,
+    /// The parent shard, and its mark just after the fork. With none, the store began empty.
+    pub fork: Option<(LogId, Mark)>,
 }
 
 /// How far a shard could be restored after its last shipment. A late write may set it back.

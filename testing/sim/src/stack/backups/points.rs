@@ -274,6 +274,36 @@ pub fn a_backup_goes_on_after_two_recoveries_that_miss_each_other(sim: &Sim) -> 
     )
 }
 
+/// All disks go back to before a split, and the parent's new history passes the position of the fork.
+pub fn a_child_is_built_from_the_history_in_which_it_forked(sim: &Sim) -> Result<(), String> {
+    const WRITES: usize = 30;
+    let (bucket, target) = Scene::quietly(sim, Format::NEWEST, FOR_EVER, async |scene| {
+        let has_two = scene.stage().node(NodeId(1)).expect("it runs").log(LogId(2)).is_some();
+        let childs_snapshot = if has_two { "s3/rows" } else { "s2/rows" };
+        *scene.archiver.0.objects.refused_prefix.lock() = Some(childs_snapshot);
+        let disks = scene.copy_disks();
+        for _ in 0..WRITES {
+            scene.write().await;
+        }
+        scene.split().await;
+        let target = scene.wait_for_point().await.expect("a child needs no snapshot");
+        for (&node, disk) in scene.cluster.nodes.iter().zip(&disks) {
+            scene.cluster.machine(node).lose_power();
+            scene.cluster.machine(node).restore_disk(disk);
+        }
+        scene.system.digests.lock().clear();
+        sim.sleep(ms(15_000)).await;
+        for _ in 0..4 * WRITES {
+            scene.write().await;
+        }
+        scene.wait_for_point().await.expect("the backup starts anew");
+        (scene.archiver.0.clone(), target)
+    })?;
+    let restored = restore(sim, 0, &bucket, target, false)?;
+    assert_eq!(restored.rows.iter().flatten().count(), WRITES);
+    Ok(())
+}
+
 impl Scene {
     /// To five nodes, from this one on.
     async fn move_to(&self, shard: LogId, first: u32) -> Vec<NodeId> {

@@ -9,13 +9,15 @@ They were last in 3c680dcc. [The witness](../../testing/witness/README.md)'s acc
 | Each write takes effect once, and each balance follows from the last | `at-most-once`, `writes`, from the tables' feeds |
 | A refused condition did not hold, and an applied one did | `conditions`, with all eight tests, where they had three |
 | Sums in read-only transactions | `transactions`, and in restores too |
-| A retry gets the same answer, also a duplicate or a failed condition | `retries`. It compares the outcome and the rows' columns. They compared the whole JSON, which has versions too; the witness does that for plain writes only |
+| A retry gets the same answer, also a duplicate or a failed condition | `retries`. It compares the outcome, and the rows' columns and versions |
 | One holder for each unique value; look-ups that find a row, or none; false duplicates; steady rows once in a paged look-up; the index at the end | `global-indexes`, `duplicates`, with times that the graph has narrowed |
-| Every call is answered in the end, and with an expected status | `service`: two writes in five are retried for up to four minutes. Reads are not |
+| Every call is answered in the end, and with an expected status | `service`: two writes in five are retried for up to four minutes. After the faults, ten more calls of each kind must be answered |
 | Three planted faults are caught | the forgeries: a stale read, a torn read, a doubled write, and more |
 | HTTP | HTTP, gRPC and the Go client |
 | An upgrade beneath the clients, then 9 kills, pauses and cuts of leaders, 2 splits and 3 moves | the scene `upgrade`. Three victims in four are leaders, and up to two fail at once |
 | 12 such faults, quotas of space and rate, 3 splits, 2 moves, and a global index that is dropped and built | the scene `gateways`, which has 9 faults or more. The index comes and goes in every scene |
+
+The second reader, who did not write the witness, accepted this once it also compared versions in a retry, and wanted reads answered. It now does both.
 
 One path is lost: their tables had no feed. `transactions.py` and `global_indexes.py` still run without one.
 

@@ -16,9 +16,10 @@ QUOTA_TARGETS = [("table", "t"), ("table", "users"), ("kv",), ("namespace",)]
 class Operator:
     """An order that fails is given again, twice at most. Only those that succeed are counted."""
 
-    def __init__(self, cluster, gateways, orders):
+    def __init__(self, cluster, gateways, orders, backup):
         self.cluster, self.gateways, self.counts, self.stopping = cluster, gateways, collections.Counter(), threading.Event()
         self.etcd, self.turns = "switch" in orders and start_etcd(cluster), 0
+        self.backup, self.restored_tables = backup, {}  # By the end of their names: their moment.
         self.thread = in_background(self._work, orders)
 
     def stop(self):
@@ -36,8 +37,8 @@ class Operator:
                     break
             self.turns += 1
 
-    def _order(self, *words):
-        code, text = self.cluster.cli(*words, timeout=25)
+    def _order(self, *words, timeout=25):
+        code, text = self.cluster.cli(*words, timeout=timeout)
         say(int(time.time() * 1e6), *words, "->", code, text[:110].replace("\n", " "))
         return code == 0
 
@@ -70,6 +71,18 @@ class Operator:
         is_drained = self._order("node", "drain", node := random.choice(self.cluster.nodes))
         self._undo("node", "drain", node, "--cancel")
         return is_drained
+
+    def restore_tables(self, _):
+        """A restore that a fault has cut short is given again."""
+        code, text = self.cluster.cli("backup", "wait")
+        suffix = f"-{time.monotonic_ns()}"
+
+        def restore(table):
+            words = ("table", "restore", table, self.backup, "--at", text.split()[-1], "--to", table + suffix)
+            return any(self._order(*words, timeout=HANG_SECONDS) for _ in range(3))
+        if is_done := code == 0 and all(map(restore, ("t", "users", "funds"))):
+            self.restored_tables[suffix] = text.split()[-1]
+        return is_done
 
     def _quota(self, *limit):
         were_set = [self._order("quota", "set", *target, *limit) for target in QUOTA_TARGETS]

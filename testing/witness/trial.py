@@ -52,7 +52,7 @@ class Trial:
         clusters.STRATUM = self.old or STRATUM
         self.cluster = cluster = Cluster(nodes=scene.nodes, shards=2, tls=scene.tls, env=variables, tune=TUNE | scene.tune, disk=scene.disk_mb and ("ext4", scene.disk_mb))
         atexit.register(sh, "sh", "-c", f"cp {cluster.dir}/*.log {cluster.root}/beside* {RESULTS}", check=False)
-        self.record, self.backup = f"{RESULTS}/record", f"{cluster.root}/backup"
+        self.record, self.backup, self.restored_tables = f"{RESULTS}/record", f"{cluster.root}/backup", {}
         self.gateways = cluster.nodes[scene.nodes - scene.gateways:]
         self.faults = Faults(cluster, self.gateways)
         if self.gateways:
@@ -129,7 +129,7 @@ class Trial:
         if scene.upgrade:
             self.upgrade()
         self._tell_recorder("served")
-        began, operator = time.time(), Operator(self.cluster, self.gateways, scene.orders)
+        began, operator = time.time(), Operator(self.cluster, self.gateways, scene.orders, self.backup)
         for turn, name in enumerate(itertools.cycle(scene.faults)):
             if turn >= len(scene.faults) and operator.turns >= len(scene.orders) and time.time() > began + scene.seconds:
                 break
@@ -140,6 +140,7 @@ class Trial:
             self.faults.strike(name)
         self._tell_recorder("served")
         self.counts += operator.counts
+        self.restored_tables = operator.restored_tables
         return began, time.time()
 
     def read_back(self):
@@ -182,6 +183,8 @@ class Trial:
         self.read_back()
         if beside:
             self.judge_load_beside(beside)
+        for suffix, moment in self.restored_tables.items():
+            self.read_restored(self.cluster, *moments_ms(moment), "-suffix", suffix)
         if self.scene.restores:
             moments = self.offered_moments(since + 2, until)
             self.cluster.kill(*self.cluster.nodes)

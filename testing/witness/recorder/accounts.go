@@ -166,6 +166,7 @@ func (o *Op) takeAnswer(answer *pb.TransactResponse, err error) error {
 	case !answer.Applied:
 		o.Outcome, o.Failed = Unmet, int(answer.FailedPart)
 		o.Found = []Found{{Account: o.Parts[o.Failed].Account, HasCount: true, Count: countOf(answer.Unmet.GetRow())}}
+		o.Versions = []uint64{answer.Unmet.GetRow().GetVersion()}
 	default:
 		o.Outcome = OK
 		for i, part := range o.Parts {
@@ -174,6 +175,13 @@ func (o *Op) takeAnswer(answer *pb.TransactResponse, err error) error {
 				found.Count = countOf(result.Rows[len(result.Rows)-1])
 			} else {
 				found.Count, found.Profile = countOf(result.Gets[0].Row), profileOf(result.Gets[1].Row)
+			}
+			o.Versions = append(o.Versions, result.Version)
+			for _, row := range result.Rows {
+				o.Versions = append(o.Versions, row.GetVersion())
+			}
+			for _, get := range result.Gets {
+				o.Versions = append(o.Versions, get.Row.GetVersion())
 			}
 			if o.Found = append(o.Found, found); part.Email != 0 {
 				lastEmails.Store(part.Account, part.Email)

@@ -43,7 +43,7 @@ func transactByGRPC(ctx context.Context, o *Op, request *pb.TransactRequest) (*p
 		write = tables.ConditionalWrite
 	}
 	answer, err := write(ctx, &pb.WriteRequest{Table: part.Table, Id: request.Id, Mutations: part.Mutations})
-	return &pb.TransactResponse{Applied: answer.GetApplied(), Unmet: answer.GetUnmet(), Results: []*pb.PartResult{{Rows: answer.GetRows()}}}, err
+	return &pb.TransactResponse{Applied: answer.GetApplied(), Unmet: answer.GetUnmet(), Results: []*pb.PartResult{{Version: answer.GetVersion(), Rows: answer.GetRows()}}}, err
 }
 
 func getByGRPC(ctx context.Context, o *Op, table string, key *pb.Key) (*pb.Row, error) {
@@ -121,6 +121,7 @@ func transactByGoClient(ctx context.Context, o *Op, request *pb.TransactRequest)
 
 type jsonRow struct {
 	Partition, Sort string
+	Version         uint64
 	Columns         stratum.Columns
 }
 
@@ -128,7 +129,7 @@ func (r *jsonRow) proto() *pb.Row {
 	if r == nil {
 		return nil
 	}
-	row := &pb.Row{Key: keyOf(r.Partition, r.Sort), Columns: map[string]*pb.Value{}}
+	row := &pb.Row{Key: keyOf(r.Partition, r.Sort), Version: r.Version, Columns: map[string]*pb.Value{}}
 	for name, value := range r.Columns {
 		row.Columns[name] = integer(int64(value.(float64)))
 	}
@@ -146,7 +147,7 @@ type jsonAnswer struct {
 }
 
 func (a jsonAnswer) result() *pb.PartResult {
-	result := &pb.PartResult{}
+	result := &pb.PartResult{Version: a.Version}
 	for _, row := range a.Rows {
 		result.Rows = append(result.Rows, row.proto())
 	}

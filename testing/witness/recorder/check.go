@@ -125,7 +125,7 @@ func (c *checker) checkRetries() {
 			c.expect("retries", !isRejected, o.DB+": a retry was rejected", o, first)
 			continue
 		}
-		isSame := first.Outcome == o.Outcome && first.Version == o.Version && slices.Equal(first.Rows, o.Rows) && slices.Equal(first.Found, o.Found)
+		isSame := first.Outcome == o.Outcome && first.Version == o.Version && slices.Equal(first.Rows, o.Rows) && slices.Equal(first.Found, o.Found) && slices.Equal(first.Versions, o.Versions)
 		c.expect("retries", isSame, o.DB+": a retry got another answer", o, first)
 	}
 }

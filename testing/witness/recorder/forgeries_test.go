@@ -191,6 +191,7 @@ var forgeries = map[string]struct {
 		return true
 	})},
 	"accounts: a valid call is rejected":    {"service", "valid", forgeOps("accounts", "write", Unknown, func(_ *Record, o *Op) bool { o.Err = "code = InvalidArgument"; return true })},
+	"accounts: a retry with other versions": {"retries", "another", forgeOps("accounts", "retry", OK, func(_ *Record, o *Op) bool { o.Versions = append(o.Versions, 1); return true })},
 	"accounts: a retry with another answer": {"retries", "another", forgeOps("accounts", "retry", OK, told(Duplicate))},
 	"accounts: a false look-up":             {"global-indexes", "false row", forgeAll("accounts", "email", func(o *Op) { o.From = o.From%emails + 1 })},
 	"accounts: a look-up finds nothing":     {"global-indexes", "steady", forgeOps("accounts", "email", OK, func(_ *Record, o *Op) bool { return when(o.Found != nil, func() { o.Found = nil }) })},

@@ -58,7 +58,7 @@ func must(err error) {
 	}
 }
 
-// runLoad answers each line of its input: "served" once every database has taken more writes, and "upgraded" at once.
+// runLoad answers each line of its input: "served" once more calls of each kind have been answered, and "upgraded" at once.
 func runLoad() {
 	readBacks := []func(){startTable(), startAccounts(), startKV(), startZooKeeper()}
 	if *withBulk {
@@ -86,8 +86,8 @@ func awaitService() {
 		return maps.Clone(answered)
 	}
 	before := counts()
-	for _, db := range []string{"table", "accounts", "kv", "zk"} {
-		expect("service", eventually(func() bool { return counts()[db] >= before[db]+10 }), "a database takes no writes", db)
+	for _, kind := range []string{"table write", "table scan", "table query", "accounts write", "accounts read", "accounts email", "kv write", "kv range", "zk write", "zk get"} {
+		expect("service", eventually(func() bool { return counts()[kind] >= before[kind]+10 }), "calls go unanswered", kind)
 	}
 }
 
@@ -100,6 +100,8 @@ func addRestored(original *Record, momentMs int64) {
 		readKV()
 		readZooKeeper()
 		expectNewVersions(original)
+	} else {
+		takeOldVersions(original)
 	}
 	// A point's label is up to 2 s later than its instant. And a point that has a write has all that was acknowledged before that was sent.
 	earliest, latest, byID := momentMs*1000-labelLag, momentMs*1000+labelLead, original.byID()

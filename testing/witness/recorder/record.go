@@ -92,6 +92,8 @@ type Op struct {
 	Parts  []Part
 	Failed int // The part whose condition did not hold.
 	Found  []Found
+	// All that a transaction's answer has.
+	Versions []uint64
 }
 
 // Batch is one response to a watch.
@@ -130,7 +132,7 @@ type Record struct {
 var (
 	record     = Record{Compared: map[string]int{}}
 	recordLock sync.Mutex
-	answered   = map[string]int{} // by database
+	answered   = map[string]int{} // by database and kind
 	ids        atomic.Int64
 	began      = time.Now()
 )
@@ -147,8 +149,8 @@ func done(o *Op) {
 	}
 	recordLock.Lock()
 	defer recordLock.Unlock()
-	if record.Ops = append(record.Ops, o); o.Outcome == OK && o.Kind == "write" {
-		answered[o.DB]++
+	if record.Ops = append(record.Ops, o); o.Outcome == OK {
+		answered[o.DB+" "+o.Kind]++
 	}
 }
 

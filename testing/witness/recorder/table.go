@@ -434,6 +434,22 @@ func startTable() (readBack func()) {
 	}
 }
 
+// The rows of a restored table have new versions. Their columns say which they had.
+func takeOldVersions(original *Record) {
+	versions := map[Row]uint64{}
+	for _, change := range original.TableHistory {
+		row := change.stored()
+		row.Version = 0
+		versions[row] = change.Version
+	}
+	for _, o := range record.Ops {
+		for i, row := range o.Rows {
+			row.Version = 0
+			o.Rows[i].Version = versions[row]
+		}
+	}
+}
+
 // A restored cluster must take writes in every partition, and give out no version again.
 func expectNewVersions(original *Record) {
 	var highest uint64

@@ -63,3 +63,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [Checks that need a join to fail after its admission](joins-that-fail-late.md)
 - [Scenes that raced](two-scenes-that-raced.md)
 - [The witness replaces two recorders of transactions, and `restore_points` gets disks of its own](recorders-that-the-witness-covers.md)
+- [A first node that is put back now waits](a-first-node-that-waits.md)

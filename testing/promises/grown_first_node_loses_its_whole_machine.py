@@ -2,15 +2,29 @@
 """A cluster grows from one node to five. Its first node's whole machine then goes back to when it was alone: the data folder, and the
 members file too.
 
-While the others run, it must give no old row and lose no write. If it starts while they are all down, it is in every way a sound
-cluster of one, and nothing can keep it from serving. Once they are back it must stop, and they must hold their rows and none of its.
+While the others run, it must give no old row and lose no write. If it starts while they are all down, it must wait.
+An operator then wrongly tells it to go on alone. Once they are back it must stop, and they must hold their rows and none of its.
 """
+import itertools
 import os
 import time
 
 from common import Cluster, fail, need, verdict, wait_for
 from lib.first_node import start_after_reboot
 from lib.ops_cluster import grow, row, value
+
+numbers = itertools.count(1)
+
+
+def call_for_a_while(cluster, node):
+    """What it gave for the first row, and the rows that it acknowledged."""
+    seen, acknowledged, deadline = [], [], time.monotonic() + 8
+    while time.monotonic() < deadline:
+        time.sleep(0.05)
+        seen.append(value(cluster, row(0), node))
+        k = next(numbers)
+        acknowledged += [k] * (cluster.http("PUT", row(k), {"v": k}, node=node, timeout=1)[0] == 200)
+    return seen, acknowledged
 
 
 def put_the_first_machine_back(others_run: bool) -> list[str | bool]:
@@ -29,12 +43,12 @@ def put_the_first_machine_back(others_run: bool) -> list[str | bool]:
         os.remove(members_file)
     start_after_reboot(first)
 
-    seen, acknowledged, deadline, k = [], [], time.monotonic() + 8, 0
-    while time.monotonic() < deadline:
-        time.sleep(0.05)
-        k += 1
-        seen.append(value(cluster, row(0), first))
-        acknowledged += [k] * (cluster.http("PUT", row(k), {"v": k}, node=first, timeout=1)[0] == 200)
+    seen, acknowledged = call_for_a_while(cluster, first)
+    if not others_run:
+        if "old" in seen or acknowledged:
+            fail(f"{first} serves alone, though nobody has told it to")
+        need(wait_for(lambda: cluster.cli("resume", "--node", first.entry["http"])[0] == 0, 60), f"{first} does not resume")
+        seen, acknowledged = call_for_a_while(cluster, first)
     cluster.start(*stopped)
     if not wait_for(lambda: value(cluster, row(0), others[0]) == "new", 40):
         fail("the other four do not serve the newest row")
@@ -49,4 +63,4 @@ def put_the_first_machine_back(others_run: bool) -> list[str | bool]:
 
 
 verdict(put_the_first_machine_back(others_run=True) + put_the_first_machine_back(others_run=False),
-        "the first node caught up beside a running cluster, and stopped when it had run alone")
+        "the first node caught up beside a running cluster, waited when it was alone, and stopped after it had been told to run alone")

@@ -51,6 +51,8 @@ type Client struct {
 	opening chan struct{}
 	// backingOff counts the calls that have met overload and have not ended.
 	backingOff atomic.Int64
+	// successes counts those that have not been spent on retries.
+	successes atomic.Int64
 }
 
 // New makes a client, which connects when it is first used.

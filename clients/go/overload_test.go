@@ -38,6 +38,22 @@ func TestALargeWriteCountsAsManyCallsThatWaitOutOverload(t *testing.T) {
 	expect(t, client.backingOff.Load(), backingOffMax-6)
 }
 
+func TestTenSuccessesSaveUpOneMoreRetryAndOnlySoManyAreKept(t *testing.T) {
+	client := must(New(Config{Nodes: []string{"n1.invalid:1"}}))
+	defer client.Close()
+	client.backingOff.Store(backingOffMax)
+	for successes, saved := range map[int]int{50_000: 5000, 0: 0, 1_000_000: 16_384} {
+		for range successes {
+			client.noteSuccess()
+		}
+		r, retries := client.retry(t.Context(), reads, callPatience), 0
+		for r.mayBackOff() {
+			retries++
+		}
+		expect(t, retries, saved)
+	}
+}
+
 func TestAStreamIsCloggedOnlyWhileItBringsMuchThatNobodyAwaits(t *testing.T) {
 	s := &stream{link: newLink(t.Context(), nil)}
 	late := func(bytes int) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	pb "stratum.example/stratum/tablepb"
@@ -24,6 +25,10 @@ const (
 	// backingOffMax calls may wait out overload at once, so that retries cannot swamp a cluster.
 	// A large write counts as one call for each smallBytesMax, since a node must read it to refuse it.
 	backingOffMax = 1024
+	// That is too few for the backlog that a busy client has after a failover. So successes also save
+	// up retries, which in a lasting overload add a tenth at most.
+	successesForARetry = 10
+	successesMax       = successesForARetry * 16 << 10
 )
 
 type effect bool
@@ -64,6 +69,31 @@ func (c *Client) retry(ctx context.Context, effect effect, patience time.Duratio
 func (r *retry) end() {
 	if r.backingOff > 0 {
 		r.client.backingOff.Add(-r.backingOff)
+	}
+}
+
+// mayBackOff takes room for the rest of the call, or else pays for one retry.
+func (r *retry) mayBackOff() bool {
+	calls := int64(max(1, (r.requestBytes+smallBytesMax-1)/smallBytesMax))
+	if r.backingOff == 0 && addWithin(&r.client.backingOff, calls, backingOffMax) {
+		r.backingOff = calls
+	}
+	return r.backingOff > 0 || addWithin(&r.client.successes, -calls*successesForARetry, successesMax)
+}
+
+func (c *Client) noteSuccess() {
+	addWithin(&c.successes, 1, successesMax)
+}
+
+// addWithin changes nothing unless the sum is from zero to limit, and says whether it is.
+func addWithin(count *atomic.Int64, delta, limit int64) bool {
+	for {
+		old := count.Load()
+		if old+delta < 0 || old+delta > limit {
+			return false
+		} else if count.CompareAndSwap(old, old+delta) {
+			return true
+		}
 	}
 }
 
@@ -114,11 +144,8 @@ func (r *retry) after(node *node, failure *pb.Failure) error {
 		}
 	case pb.Code_CODE_OVERLOADED:
 		// A write in doubt goes on regardless, since only an answer can settle it.
-		if r.backingOff == 0 {
-			r.backingOff = int64(max(1, (r.requestBytes+smallBytesMax-1)/smallBytesMax))
-			if r.client.backingOff.Add(r.backingOff) > backingOffMax && !r.mayHaveChanged() {
-				return fmt.Errorf("%w: %s", ErrOverloaded, why)
-			}
+		if !r.mayBackOff() && !r.mayHaveChanged() {
+			return fmt.Errorf("%w: %s", ErrOverloaded, why)
 		}
 	default: // That includes any code that is newer than this client.
 		r.unanswered++

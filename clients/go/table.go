@@ -187,6 +187,7 @@ func (t *Table) call(r *retry, partition []byte, request *pb.Call, session *sess
 		attempt := &call{request: encoded, deadline: r.attemptDeadline(), isHasty: r.unanswered == 0}
 		reply, failure := link.do(r.ctx, attempt)
 		if failure == nil && fits(request, reply) {
+			t.client.noteSuccess()
 			return reply, nil
 		} else if failure == nil {
 			failure = lost(true, wrongKind)

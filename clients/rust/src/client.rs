@@ -8,14 +8,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use stratum_table_api::Stub;
-use stratum_table_api::limits::SMALL_BYTES_MAX;
 use stratum_table_api::pb::{self, Code};
 use stratum_tls::Dialer;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
 use crate::nodes::{Node, Nodes, first_usable};
 use crate::retry::{Effect, Retry};
+use crate::retry_budget::RetryBudget;
 use crate::routes::Routes;
 use crate::session::{Session, Unsettled};
 use crate::{Error, Table};
@@ -32,9 +31,10 @@ pub struct Settings {
     /// A node that answers nothing for a fifth of this is avoided until it is heard from, and calls
     /// try another. After all of it, the connection is closed.
     pub silence_max: Duration,
-    /// How many calls may be backing off from overload at once. Any more fail with
-    /// [`Error::Overloaded`], so that retries cannot swamp a cluster. A caller that has fewer than
-    /// this in flight is only slowed down. A large write counts as one call for each 32 KiB.
+    /// How many calls may be backing off from overload at once. Any more get one retry for each ten
+    /// earlier successes, and then fail with [`Error::Overloaded`], so that retries cannot swamp a cluster.
+    /// A caller that has fewer than this in flight is only slowed down. A large write counts as one call
+    /// for each 32 KiB.
     pub backing_off_max: usize,
 }
 
@@ -63,7 +63,7 @@ struct Shared {
     /// The last node to refuse a session. One that is cut off opens sessions that are too old for
     /// the tables that it has not heard of.
     opener: Mutex<Option<Arc<Node>>>,
-    backing_off: Arc<Semaphore>,
+    retry_budget: RetryBudget,
 }
 
 impl Client {
@@ -101,9 +101,7 @@ impl Client {
             session: Mutex::default(),
             opening: tokio::sync::Mutex::default(),
             opener: Mutex::default(),
-            backing_off: Arc::new(Semaphore::new(
-                settings.backing_off_max.min(Semaphore::MAX_PERMITS),
-            )),
+            retry_budget: RetryBudget::new(settings.backing_off_max),
         })))
     }
 
@@ -148,10 +146,8 @@ impl Client {
         &self.0.nodes
     }
 
-    /// For a call of so many `bytes`, which a node must read again at each retry, if only to refuse it.
-    pub(crate) fn room_to_back_off(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
-        let calls = bytes.div_ceil(SMALL_BYTES_MAX).min(self.settings().backing_off_max).max(1);
-        self.0.backing_off.clone().try_acquire_many_owned(calls as u32).ok()
+    pub(crate) fn retry_budget(&self) -> &RetryBudget {
+        &self.0.retry_budget
     }
 
     /// Numbers a write, in a new session if there is no live one.

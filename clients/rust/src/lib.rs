@@ -43,6 +43,7 @@ mod mutation;
 mod nodes;
 mod pages;
 mod retry;
+mod retry_budget;
 mod routes;
 mod row;
 mod session;

@@ -102,12 +102,16 @@ impl Retry {
             Code::CursorTooOld => return Err(self.give_up(Error::CursorTooOld, failure.message)),
             Code::OutcomeUnknown => self.unanswered += 1,
             Code::Overloaded if self.backing_off.is_none() => {
-                self.backing_off = client.room_to_back_off(self.bytes);
+                self.backing_off = client.retry_budget().room_to_back_off(self.bytes);
             }
             Code::Refused | Code::Overloaded | Code::SessionExpired => {}
         }
         // A write in doubt goes on regardless, since only an answer can settle it.
-        if code == Code::Overloaded && self.backing_off.is_none() && !self.may_have_changed() {
+        if code == Code::Overloaded
+            && self.backing_off.is_none()
+            && !self.may_have_changed()
+            && !client.retry_budget().spend(self.bytes)
+        {
             return Err(Error::Overloaded);
         }
         let mut resume = Instant::now() + self.pause(code);
@@ -154,17 +158,30 @@ impl Retry {
 mod tests {
     use super::*;
 
+    /// How many of so many writes go on, if all are refused for overload at once.
+    async fn retried(client: &Client, writes: usize, bytes: usize) -> usize {
+        let refused = async |_| {
+            let mut retry = Retry::within(FOR_EVER, Effect::Changes).sending(bytes);
+            let (node, failure) = (client.nodes().any(&[]), Code::Overloaded.because("busy"));
+            retry.after(client, node, failure).await.map(|()| retry)
+        };
+        futures::future::join_all((0..writes).map(refused)).await.iter().flatten().count()
+    }
+
     #[tokio::test]
     async fn fewer_large_writes_than_small_ones_may_wait_out_overload() {
         let client = Client::new(["n1.invalid:1"]).unwrap();
         for (bytes, expected) in [(600, 1024), (200_000, 146), (4 << 20, 8)] {
-            let refused = async |_| {
-                let mut retry = Retry::within(FOR_EVER, Effect::Changes).sending(bytes);
-                let (node, failure) = (client.nodes().any(&[]), Code::Overloaded.because("busy"));
-                retry.after(&client, node, failure).await.map(|()| retry)
-            };
-            let retries = futures::future::join_all((0..2000).map(refused)).await;
-            assert_eq!(retries.iter().flatten().count(), expected);
+            assert_eq!(retried(&client, 2000, bytes).await, expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn ten_successes_save_up_one_more_retry_and_only_so_many_are_kept() {
+        let client = Client::new(["n1.invalid:1"]).unwrap();
+        for (successes, saved) in [(50_000, 5000), (0, 0), (1_000_000, 16_384)] {
+            (0..successes).for_each(|_| client.retry_budget().note_success());
+            assert_eq!(retried(&client, 20_000, 600).await, 1024 + saved);
         }
     }
 }

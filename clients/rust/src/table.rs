@@ -297,7 +297,10 @@ impl Table {
         let calling = node.link_for(request).call_with(request, patience);
         let failure = match calling.await {
             Ok(Response::Failure(failure)) => understood(failure),
-            Ok(response) => return Ok(response),
+            Ok(response) => {
+                self.client.retry_budget().note_success();
+                return Ok(response);
+            }
             Err(Lost { may_have_arrived: true, why }) => Code::OutcomeUnknown.because(&*why),
             Err(Lost { may_have_arrived: false, why }) => Code::Refused.because(&*why),
         };

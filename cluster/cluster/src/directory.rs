@@ -48,11 +48,11 @@ impl<D: Database> Directory<D> for Node {
     }
 
     fn find(&self, name: &str) -> Option<Arc<Dataset>> {
-        self.whole_map()?.datasets.get(D::NAME)?.get(name).cloned()
+        self.map_for_calls()?.datasets.get(D::NAME)?.get(name).cloned()
     }
 
     fn list(&self) -> Vec<(String, Arc<Dataset>)> {
-        let datasets = self.whole_map().and_then(|map| map.datasets.get(D::NAME).cloned());
+        let datasets = self.map_for_calls().and_then(|map| map.datasets.get(D::NAME).cloned());
         datasets.into_iter().flatten().collect()
     }
 
@@ -108,7 +108,10 @@ impl<D: Database> Directory<D> for Node {
         // Whoever turns from the leader should not find the next lost with the same zone.
         let zone_of = |node: NodeId| map.nodes.get(&node).map(|it| &it.location.zone);
         let leader_zone = map.sequencer(shard).and_then(zone_of);
-        replicas.sort_by_cached_key(|&it| (is_down(it), !leads(it), zone_of(it) == leader_zone));
+        let successor = map.successor(shard);
+        replicas.sort_by_cached_key(|&it| {
+            (is_down(it), !leads(it), Some(it) != successor, zone_of(it) == leader_zone)
+        });
         let holds = |first| map.sequencer(shard).is_none_or(|sequencer| sequencer == first);
         let readers = match replicas.first() {
             Some(&leader) if holds(leader) && !map.hot.contains(&shard) => 1,
@@ -124,7 +127,7 @@ impl<D: Database> Directory<D> for Node {
     }
 
     fn frontend_of(&self, node: NodeId) -> Option<String> {
-        self.map().nodes.get(&node)?.frontends.get(D::NAME).cloned()
+        self.map_for_relays().nodes.get(&node)?.frontends.get(D::NAME).cloned()
     }
 
     fn common_format(&self) -> Format {

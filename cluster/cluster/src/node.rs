@@ -154,6 +154,8 @@ impl Node {
             started: watch::Sender::default(),
         }));
         node.remember_saved_map(saved_map);
+        let weak = Arc::downgrade(&node.0);
+        node.loglets().prefer_successors(move |log| Self(weak.upgrade()?).map().successor(log));
         // Made here, since the task may be stopped before it has ever run.
         let stop_serving = StopServing(node.clone());
         Ok((node.clone(), host.spawn(node.run(stop_serving))))

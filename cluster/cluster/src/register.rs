@@ -96,9 +96,11 @@ impl Node {
         ))
     }
 
-    /// There is none until a restore has ended.
-    pub(crate) fn whole_map(&self) -> Option<impl Deref<Target = Map>> {
-        self.own_map().filter(|map| map.restoring_to().is_none())
+    /// What clients' calls are routed by. It may be borrowed. There is none during a restore, which may
+    /// yet be given up, and with it whatever clients wrote meanwhile.
+    pub(crate) fn map_for_calls(&self) -> Option<impl Deref<Target = Map>> {
+        Some(self.map_for_relays())
+            .filter(|map| self.check_seeds(map).is_ok() && map.restoring_to().is_none())
     }
 
     /// For a client's or an operator's call, which must not act on another cluster's map.

@@ -159,6 +159,8 @@ features! {
         BackupsSealLogins,
         /// A node without a replica ends ZooKeeper's and etcd's protocols itself, and has one stream to a replica.
         Gateways,
+        /// A node that starts while the MetaStore is down borrows the tables' routes from other nodes.
+        BorrowedRoutes,
         /// A write to a table may have conditions on the values of columns.
         ValueConditions,
         /// Commands for several partitions may take effect together, by the transactions layer.

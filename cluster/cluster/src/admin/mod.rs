@@ -74,6 +74,7 @@ impl Node {
             self.serve_disk_surveys(),
             self.serve_port_questions(),
             self.lend_map(),
+            self.lend_routes(),
         ]
     }
 

@@ -96,9 +96,7 @@ impl<F: InstanceFrontend> Instances<F> {
     async fn follow_map(self: Arc<Self>) {
         let (mut changes, mut running) = (self.node.map_changes(), BTreeMap::new());
         loop {
-            // A restore may yet be given up, and with it whatever clients wrote meanwhile.
-            let map = Some(self.node.map_for_relays())
-                .filter(|map| self.node.check_seeds(map).is_ok() && map.restoring_to().is_none());
+            let map = self.node.map_for_calls();
             let open = map.map(|map| map.open_instances_of(F::Database::NAME));
             let open = open.unwrap_or_default();
             running.retain(|shard, _| open.contains_key(shard));

@@ -1,15 +1,17 @@
 //! The part of another node's map that a node relays by, until it has heard from the MetaStore.
 //!
-//! It may be old, so nothing else goes by it but the quotas. A relay that is led to the wrong node finds no frontend
-//! there, and the frontend that it finds checks all else.
+//! It may be old, so nothing goes by it but the quotas and the routing of calls. A node's own map may be
+//! old too, so a shard checks whether it still has the dataset and the place that a call names.
 
-use std::collections::BTreeMap;
-use std::ops::Deref;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Bound, Deref};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_log::Versioned;
 use stratum_net::{Handler, Message, Request};
+use stratum_stack::Feature;
+use stratum_types::NodeId;
 
 use super::{Key, Map, Purpose};
 use crate::Node;
@@ -17,6 +19,8 @@ use crate::Node;
 /// A MetaStore that is up answers sooner.
 const ASK_PAUSE: Duration = Duration::from_secs(2);
 const ANSWER_WAIT: Duration = Duration::from_secs(1);
+/// A page of routes ends with the register that takes it past this.
+const PAGE_BYTES: usize = 256 << 10;
 
 /// A node with no map, or whose map lacks the asker, answers with none.
 #[derive(Serialize, Deserialize)]
@@ -30,7 +34,32 @@ impl Request for BorrowMap {
     type Reply = Option<BTreeMap<String, Versioned>>;
 }
 
+/// Asks for the next page of the datasets and their shards, after this key. The last is empty.
+#[derive(Serialize, Deserialize)]
+struct BorrowRoutes(String);
+
+impl Message for BorrowRoutes {
+    const NAME: &'static str = "cluster.borrow_routes";
+}
+
+impl Request for BorrowRoutes {
+    type Reply = Option<BTreeMap<String, Versioned>>;
+}
+
 impl Map {
+    fn routes_after(&self, key: String) -> BTreeMap<String, Versioned> {
+        let later = self.registers.range((Bound::Excluded(key), Bound::Unbounded));
+        let routes = later.filter(|(key, _)| {
+            matches!(Key::parse(key), Some(Key::Dataset { .. } | Key::Shard(_) | Key::Chain(_)))
+        });
+        let page = routes.scan(0, |bytes, (key, register)| {
+            let has_room = *bytes < PAGE_BYTES;
+            *bytes += key.len() + register.value.len();
+            has_room.then(|| (key.clone(), register.clone()))
+        });
+        page.collect()
+    }
+
     fn registers_for_relays(&self) -> BTreeMap<String, Versioned> {
         let shards =
             self.instances().map(|(shard, ..)| shard).chain(self.find_shard(&Purpose::HOME));
@@ -53,12 +82,24 @@ impl Node {
     pub(crate) fn lend_map(&self) -> Handler {
         let node = self.clone();
         self.peers().serve(move |from, BorrowMap, responder| {
-            let map = node.own_map().filter(|map| map.nodes.contains_key(&from));
-            responder.reply(&map.map(|map| map.registers_for_relays()));
+            responder.reply(&node.map_to_lend(from).map(|map| map.registers_for_relays()));
         })
     }
 
+    pub(crate) fn lend_routes(&self) -> Handler {
+        let node = self.clone();
+        self.peers().serve(move |from, BorrowRoutes(key), responder| {
+            responder.reply(&node.map_to_lend(from).map(|map| map.routes_after(key)));
+        })
+    }
+
+    fn map_to_lend(&self, asker: NodeId) -> Option<impl Deref<Target = Map>> {
+        self.own_map().filter(|map| map.nodes.contains_key(&asker))
+    }
+
     pub(crate) async fn borrow_map_until_heard(&self) {
+        // Routes may be large, so each node lends them once.
+        let mut have_lent_routes = BTreeSet::new();
         loop {
             self.host().sleep(ASK_PAUSE).await;
             for lender in self.first_seeds().chain(self.peers().recent_callers()) {
@@ -66,14 +107,29 @@ impl Node {
                     break;
                 }
                 let asking = self.peers().call(lender, &BorrowMap, ANSWER_WAIT);
-                if let Ok(Some(registers)) = asking.await {
-                    self.absorb_borrowed(&registers);
+                let Ok(Some(registers)) = asking.await else { continue };
+                self.absorb_borrowed(&registers);
+                if self.format().has(Feature::BorrowedRoutes) && !have_lent_routes.contains(&lender)
+                {
+                    have_lent_routes.extend(self.borrow_routes(lender).await.map(|()| lender));
                 }
             }
             if self.map().cluster.is_some() {
                 return *self.borrowed_map().write() = Map::default();
             }
         }
+    }
+
+    async fn borrow_routes(&self, lender: NodeId) -> Option<()> {
+        let mut last_key = String::new();
+        while self.map().cluster.is_none() {
+            let page =
+                self.peers().call(lender, &BorrowRoutes(last_key), ANSWER_WAIT).await.ok()??;
+            let Some(key) = page.keys().next_back() else { return Some(()) };
+            self.absorb_borrowed(&page);
+            last_key = key.clone();
+        }
+        None
     }
 
     /// A node that restarts knows only its seeds, which may all be dead, and whoever calls it. So while

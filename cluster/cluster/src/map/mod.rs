@@ -16,9 +16,10 @@ mod placing;
 mod records;
 mod restore;
 mod saved;
+mod successors;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use stratum_layers::lease::Lease;
 use stratum_log::{Chain, Versioned};
@@ -82,6 +83,8 @@ pub(crate) struct Map {
     catalog_changes: u64,
     /// What all of the above was read from, and the grants and the backup's registers.
     registers: BTreeMap<String, Versioned>,
+    /// Worked out when it is first needed after a change.
+    successors: OnceLock<BTreeMap<LogId, NodeId>>,
 }
 
 impl Map {
@@ -91,6 +94,7 @@ impl Map {
             return;
         }
         self.registers.insert(key.to_owned(), register.clone());
+        self.successors.take();
         if let Err(error) = self.decode(key, &register.value) {
             tracing::error!("cannot read {key:?} in the MetaStore ({error}); upgrade this node");
         }

@@ -27,7 +27,7 @@ pub(crate) use self::leaders::{Lead, LeadCounts, next_handover};
 pub(crate) const COPIES: usize = 5;
 
 /// What a node fails together with. Nodes that name no zone, or no rack, count as sharing one.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Location {
     pub zone: String,

@@ -16,6 +16,7 @@ pub(crate) async fn plan(
     current: &LogletConfig,
     change: &Change,
     shunned: Option<NodeId>,
+    successor: Option<NodeId>,
 ) -> Result<LogletConfig, Unavailable> {
     let servers = change.servers.as_ref().unwrap_or(&current.servers);
     check_request(servers, change.sequencer)?;
@@ -36,13 +37,18 @@ pub(crate) async fn plan(
     let is_back = |node| {
         outlooks.incarnation_of(node).is_some_and(|incarnation| Some(incarnation) != recorded(node))
     };
+    let is_sequencer_lost =
+        current.sequencer.is_some_and(|it| outlooks.incarnation_of(it).is_none());
     let merit = |&(place, &node): &(usize, &NodeId)| {
         let spread = (place + log.0 as usize) % servers.len();
         let is_incumbent = Some(node) == current.sequencer;
         let reach = outlooks.reached_by(node).filter(|&other| !is_back(other)).count();
         let is_able = outlooks.answered(node) && !is_spared(node);
-        let fitness = (is_able, !is_back(node), !outlooks.is_busy(node), reach);
-        (fitness, is_incumbent, Some(node) != shunned, spread)
+        // Just after a death, a longer reach only shows who has not noticed that yet.
+        let is_planned = Some(node) == successor && outlooks.doubters_of(node).all(|it| it == node);
+        let fitness = (is_able, !is_back(node), !outlooks.is_busy(node));
+        let succeeds = is_planned && is_sequencer_lost && Some(node) != shunned;
+        (fitness, succeeds, reach, is_incumbent, Some(node) != shunned, spread)
     };
     let best = servers.iter().enumerate().max_by_key(merit).map(|(_, node)| *node);
     let Some(sequencer) = change.sequencer.or(best).filter(|_| enough(&outlooks)) else {

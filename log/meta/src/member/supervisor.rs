@@ -9,7 +9,7 @@ use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 use stratum_net::Health;
-use stratum_types::Incarnation;
+use stratum_types::{Incarnation, NodeId};
 
 use super::following::Elections;
 use super::{Member, Standing};
@@ -18,6 +18,7 @@ use crate::raft::{Ballot, LogId, MemberId, Vote};
 
 /// The safety net under lost messages.
 pub const IDLE_CHECK: Duration = Duration::from_secs(5);
+const LEADER_PING_GAP: Duration = Duration::from_millis(100);
 
 /// Tells a member to look again now.
 #[derive(Serialize, Deserialize)]
@@ -59,6 +60,22 @@ impl Member {
                 () = self.until_changed(&now) => {}
                 () = self.check_leader.notified() => {}
                 () = self.act(&now, &mut elections) => {}
+                never = self.keep_pinging(leader) => match never {},
+            }
+        }
+    }
+
+    /// In a large cluster the members share no shard, so nothing else would show them that their leader
+    /// is lost, until the shards that were lost with it came to be sealed.
+    async fn keep_pinging(&self, leader: Option<NodeId>) -> Infallible {
+        let peers = self.peers();
+        let Some(leader) = leader.filter(|&it| it != peers.me() && peers.is_cluster_large()) else {
+            return std::future::pending().await;
+        };
+        loop {
+            self.host().sleep(self.host().jitter(LEADER_PING_GAP * peers.slowdown())).await;
+            if peers.health(leader).is_up() {
+                peers.probe(leader);
             }
         }
     }

@@ -10,6 +10,7 @@ import subprocess
 import sys
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -205,10 +206,32 @@ def lost_zone(size: str = "400", shards: str = "78", rate: str = "5000") -> None
             time.sleep(STRIKE_AT + 1)
             nodes.send(signal.SIGSTOP, victims)
             result = json.loads(running.communicate()[0])
+            after = nodes.status(next(node for node in nodes.nodes if node not in victims))
             nodes.send(signal.SIGKILL, victims)
     stalls = sorted((it["longest_stall_ms"] for kind, it in result["kinds"].items() if kind.startswith("write")), reverse=True)[:lost]
-    misses = f"failed {result['failed']['count']}, wrong {result['wrong']['count']}"
+    shed = result["kinds"].get("shed", {}).get("ops_per_second", 0) * result["seconds"]
+    misses = f"shed {shed:.0f}, failed {result['failed']['count']}, wrong {result['wrong']['count']}"
     print(f"{lost} leaders lost: their writes stalled for {stalls[lost // 2]:.0f} ms at the median, and {stalls[0]:.0f} at most; {misses}")
+    print(f"nodes, by how many shards they lead: {leaders_by_count(status)} before, and {leaders_by_count(after)} after")
+
+
+def leaders_by_count(status: Json) -> dict[int, int]:
+    return dict(sorted(Counter(Counter(it["sequencer"] for it in status["shards"]).values()).items()))
+
+
+def light_clients(size: str = "200", clients: str = "80", servers_cores: str = "5") -> None:
+    """Many clients each make 60 calls a second, of a table on all nodes. They have the cores that the servers do not."""
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cores[: int(servers_cores)])
+    shards = f"--shards={int(size) // 5}"
+    with cluster(f"--nodes={size}", shards, "--tune=threads=2,store_memory_mib=64") as nodes:
+        os.sched_setaffinity(0, cores[int(servers_cores) :])
+        bench = nodes.command("bench", shards, "--keys=20000", "--zipf=0")
+        subprocess.run([*bench, "--fill=1/1"], check=True, capture_output=True)
+        options = ["--no-load", "--reads=99.8", f"--threads={clients}", f"--rate={60 * int(clients)}", "--warm-up=6", "--json"]
+        result = json.loads(subprocess.run([*bench, *options], check=False, capture_output=True).stdout)
+    reads = "{p50:.1f}/{p99:.1f}".format(**result["kinds"]["read"]["latency_ms"])
+    print(f"done {result['ops_per_second']:.0f}/s on {result['server_cores']:.2f} cores, r {reads}, failed {result['failed']['count']}")
 
 
 def crowd(count: str = "60000", others: str = "6") -> None:
@@ -221,4 +244,4 @@ def crowd(count: str = "60000", others: str = "6") -> None:
         sys.exit(subprocess.run([f"{STRATUM}-lab", "sessions", *options], check=False).returncode)
 
 
-FIGURES: list[Callable[..., None]] = [fleet, sessions, lost_zone, crowd]
+FIGURES: list[Callable[..., None]] = [fleet, sessions, lost_zone, light_clients, crowd]

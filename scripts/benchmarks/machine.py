@@ -36,8 +36,8 @@ class Cluster:
     def command(self, *arguments: object) -> list[str]:
         return [STRATUM, *map(str, arguments), "--cluster", str(self.file)]
 
-    def status(self) -> Json:
-        return dict(json.loads(get(self.nodes[0], "/v1/status")))
+    def status(self, node: Json | None = None) -> Json:
+        return dict(json.loads(get(node or self.nodes[0], "/v1/status")))
 
     def node(self, name: str) -> Json:
         return next(node for node in self.nodes if node["id"] == name)

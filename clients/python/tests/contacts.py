@@ -1,9 +1,12 @@
 """Which nodes a client turns to when calls fail. No node is called."""
 
 import unittest
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
+import grpc
+from stratum import table_pb2 as pb
 from stratum._nodes import Nodes
+from stratum._routes import Routes
 
 
 class Contacts(unittest.TestCase):
@@ -17,6 +20,18 @@ class Contacts(unittest.TestCase):
                 node.avoid()
             called.add(node.address)
         self.assertIn(len(called), range(9, 12))
+
+    def test_routes_come_from_another_contact_if_the_first_is_silent(self) -> None:
+        nodes, silence = Nodes(["127.0.0.1:1", "127.0.0.1:2"], None), grpc.RpcError()
+        self.addCleanup(nodes.close)
+        vars(silence).update(code=lambda: grpc.StatusCode.DEADLINE_EXCEEDED, details=str, trailing_metadata=tuple)
+        answer = pb.RoutesResponse(routes=[pb.Route(last_hash=2**64 - 1, writers=["leader:1"])])
+        send = Mock(side_effect=[silence, answer.SerializeToString()])
+        routes = Routes(nodes, "t")
+        with patch("grpc._channel.Channel.unary_unary", return_value=send):
+            routes._fetch()
+        self.assertEqual(routes.writers(b"any"), ["leader:1"])
+        self.assertLessEqual(send.call_args_list[0].kwargs["timeout"], 0.25)
 
 
 unittest.main()

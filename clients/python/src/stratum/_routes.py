@@ -6,21 +6,24 @@ import random
 import threading
 import time
 
-import grpc
 import xxhash
 
 from . import table_pb2 as pb
-from ._nodes import SERVICE, Node, Nodes
+from ._errors import Error
+from ._nodes import Nodes
+from ._retry import Retry, SessionExpired
 
 # Routes that are in use are fetched again at this age.
 _AGE_MAX = 3.0
 _FETCH_TIMEOUT = 5.0
+# The contact may have been lost with the nodes that the routes name, so another is soon asked.
+_FETCH_PATIENCE = 0.25
 
 
 class Routes:
     def __init__(self, nodes: Nodes, table: str) -> None:
         self._nodes = nodes
-        self._request = pb.RoutesRequest(table=table).SerializeToString()
+        self._request = pb.RoutesRequest(table=table)
         self._lock = threading.Lock()
         self._routes: list[pb.Route] = []
         self._fresh_until = 0.0
@@ -49,19 +52,16 @@ class Routes:
     def _refresh(self) -> None:
         if time.monotonic() < self._fresh_until:
             return
-        node = self._nodes.pick(())
         self._fresh_until = time.monotonic() + _FETCH_TIMEOUT
         # Not a gRPC future: a program that exits just as one ends waits for its lock for ever.
         # Python 3.12 starts no thread for an exit handler.
         with contextlib.suppress(RuntimeError):
-            threading.Thread(target=self._fetch, args=[node], daemon=True).start()
+            threading.Thread(target=self._fetch, daemon=True).start()
 
-    def _fetch(self, node: Node) -> None:
-        send: grpc.UnaryUnaryMultiCallable[bytes, bytes]
-        # Another thread may have just closed the channel, which is a ValueError.
-        with contextlib.suppress(grpc.RpcError, ValueError):
-            send = node.channel.unary_unary(SERVICE + "Routes")
-            routes = pb.RoutesResponse.FromString(send(self._request, timeout=_FETCH_TIMEOUT)).routes
+    def _fetch(self) -> None:
+        retry = Retry(_FETCH_TIMEOUT, patience=_FETCH_PATIENCE)
+        with contextlib.suppress(Error, SessionExpired):
+            routes = retry.call(self._nodes, "Routes", self._request, pb.RoutesResponse).routes
             self._nodes.learn(address for route in routes for address in route.writers)
             self._routes = sorted(routes, key=lambda route: route.last_hash)
         self._fresh_until = time.monotonic() + _AGE_MAX

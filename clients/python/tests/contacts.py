@@ -4,9 +4,9 @@ import unittest
 from unittest.mock import Mock, patch
 
 import grpc
-from stratum import table_pb2 as pb
 from stratum._nodes import Nodes
 from stratum._routes import Routes
+from stratum.table_pb2 import Route, RoutesResponse
 
 
 class Contacts(unittest.TestCase):
@@ -25,7 +25,7 @@ class Contacts(unittest.TestCase):
         nodes, silence = Nodes(["127.0.0.1:1", "127.0.0.1:2"], None), grpc.RpcError()
         self.addCleanup(nodes.close)
         vars(silence).update(code=lambda: grpc.StatusCode.DEADLINE_EXCEEDED, details=str, trailing_metadata=tuple)
-        answer = pb.RoutesResponse(routes=[pb.Route(last_hash=2**64 - 1, writers=["leader:1"])])
+        answer = RoutesResponse(routes=[Route(last_hash=2**64 - 1, writers=["leader:1"])])
         send = Mock(side_effect=[silence, answer.SerializeToString()])
         routes = Routes(nodes, "t")
         with patch("grpc._channel.Channel.unary_unary", return_value=send):

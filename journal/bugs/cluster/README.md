@@ -42,7 +42,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A shard was given to a node whose build lacked its database](shard-given-to-a-build-without-its-database.md)
 - [A repeated `instance drop` hid a node that had not heard](repeated-drop-hid-a-node.md)
 - [A restarted relay found nobody to borrow a map from](restarted-relay-found-no-lender.md)
-- [A node that restarts while the MetaStore is down forwards no table calls](restarted-relay-serves-no-tables.md)
+- [A node that restarts while the MetaStore is down forwarded no table calls](restarted-relay-serves-no-tables.md)
 - [A stopping relay cut idle etcd clients off with no GOAWAY](stopping-relay-cut-idle-clients.md)
 - [A stopping relay passed on writes just before it hung up](stopping-relay-dropped-quiet-clients-answers.md)
 - [Status called a cluster healthy whose import had been cut short](unfinished-import-looked-healthy.md)

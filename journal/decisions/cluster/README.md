@@ -10,6 +10,7 @@
 - [The wake-ups of a thousand nodes](wake-ups-of-a-thousand-nodes.md)
 - [Outages of a large cluster](outages-of-a-large-cluster.md)
 - [A zone is lost, and returns](a-zone-is-lost.md)
+- [Planned successors, and saved retries](planned-successors.md)
 - [Quick for the dead, patient with the slow](quick-for-the-dead.md)
 - [TLS and rights](tls-and-rights.md)
 - [Backup as rows and log, with the archive as the only record](backup.md) (replaced in part)

@@ -1,6 +1,6 @@
 #!/usr/bin/env -S python3 -B
 """Three of ten nodes die: the MetaStore's majority, and none of the shard's replicas. A node with no replica still forwards table calls.
-Then it is restarted, and refuses them until the MetaStore is back, though it relays ZooKeeper and etcd clients.
+Then it is restarted, and refused them until the MetaStore was back, though it served ZooKeeper and etcd clients.
 
 Healthy shards serve while the MetaStore is down, and every node takes their clients. With CONTROL=1 only two nodes die.
 """
@@ -31,4 +31,6 @@ cluster.kill(relay)
 relay.start()
 is_back = wait_for(lambda: serves(relay), 15)
 need(not relay.has_ended() and wait_for(lambda: serves(replicas[0]), 30), "the node ended, or the shard is down")
-verdict([not is_back and "the shard serves, but a restarted node forwarded no table call for 15 s"], "the node serves again")
+may_write = is_back and cluster.http("PUT", "/v1/tables/t/rows/p/s", {"v": 2}, node=relay, who="team")[0] != 403
+verdict([not is_back and "the shard serves, but a restarted node forwarded no table call for 15 s",
+         may_write and "it did not deny a write to a client that may only read"], "the node serves again")

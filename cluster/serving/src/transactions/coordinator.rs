@@ -21,7 +21,7 @@ use tokio::sync::oneshot;
 use super::few::Few;
 use super::queues::Rank;
 use super::steps::{Prepare, Voted, send_inside};
-use super::waiting::Turn;
+use super::waiting::{Holding, Turn};
 use super::{Transacted, layer_of};
 use crate::Served;
 use crate::job::Job;
@@ -33,6 +33,9 @@ const ANSWERS_BYTES_MAX: usize = 3 << 20;
 /// Before the second attempt: about the time for which another holds a partition. It then doubles.
 const PAUSE_MIN: Duration = Duration::from_millis(6);
 const PAUSE_MAX: Duration = Duration::from_millis(100);
+/// A Decide's patience is five times what its Prepares took, within these. Its holder may be waiting to decide too.
+const PATIENCE_MIN: Duration = Duration::from_millis(25);
+const PATIENCE_MAX: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
 #[serde(bound = "")]
@@ -173,12 +176,12 @@ impl<D: Database> Call<D> {
         };
         let (votes, header) = (votes.clone(), Header::Decide { attempt, tally });
         self.served.host().mark("transaction.prepared");
-        let mut outcome = self.decide(&header).await;
-        if outcome.as_ref().is_err_and(|why| why.kind == Held) {
-            self.has_waited = true;
-            let holding = (!votes.is_empty()).then_some(age);
-            outcome = Box::pin(self.decide_in_turn(&header, holding, (began, deadline))).await;
-        }
+        let (now, places) = (self.served.host().now(), &self.parts.places[1..]);
+        let patient_until = now + (5 * (now - began)).clamp(PATIENCE_MIN, PATIENCE_MAX);
+        let holding = (!places.is_empty()).then_some(Holding { age, patient_until, places });
+        let mut turn = Turn::new(decider, Rank::Write, holding, deadline);
+        let outcome = self.decide_in_turn(&header, &mut turn).await;
+        self.has_waited |= turn.has_waited;
         let (decided, host) =
             (outcome.and_then(|it| Decision::split_from(&it)), self.served.host());
         match &decided {
@@ -195,24 +198,18 @@ impl<D: Database> Call<D> {
         Ok((decided?, None))
     }
 
-    /// It gives way to an older holder only after as long again as the attempt has taken, which is two commits
-    /// and so the rest of any hold that is not stuck. A partition with a queue always has an older holder, and
-    /// to give way at once would have all that it decides begin again and again.
-    async fn decide_in_turn(
-        &self,
-        header: &Header,
-        holding: Option<Age>,
-        (began, deadline): (Instant, Instant),
-    ) -> Outcome {
-        let (now, decider) = (self.served.host().now(), self.parts.places[0]);
-        let patient_until = deadline.min(now + PAUSE_MAX.min(now - began));
-        let mut turn = Turn::new(decider, Rank::Write, None, patient_until);
-        let outcome = self.served.in_turn(&self.replica, &mut turn, || self.decide(header)).await;
-        if !outcome.as_ref().is_err_and(|why| why.kind == Unavailable) {
-            return outcome;
+    /// It joins the queue only if the place is held, and then sends nothing in vain.
+    async fn decide_in_turn(&self, header: &Header, turn: &mut Turn<'_>) -> Outcome {
+        if self.replica.read_stale()?.held_since(self.parts.places[0]).is_none() {
+            match self.decide(header).await {
+                Err(Failure { kind: Held, .. }) => {
+                    self.served.host().mark("transaction.decide_held")
+                }
+                outcome => return outcome,
+            }
         }
-        let mut turn = Turn::new(decider, Rank::Write, holding, deadline);
-        self.served.in_turn(&self.replica, &mut turn, || self.decide(header)).await
+        turn.has_waited = true;
+        Box::pin(self.served.in_turn(&self.replica, turn, || self.decide(header))).await
     }
 
     fn decide(&self, header: &Header) -> impl Future<Output = Outcome> + use<D> {

@@ -17,9 +17,11 @@ impl<D: Configurable> Served<D> {
     /// Drops the dataset with this name and ID, unless it has been opened.
     pub async fn drop_unfinished(&self, name: &str, id: DatasetId) -> Result<(), Failure> {
         let edit = |notes: &Notes, configuration: &mut Configuration| {
-            configuration.is_dropped = notes.operation.is_some();
-            let opened = || FailureKind::Superseded.because("it has been opened");
-            configuration.is_dropped.then_some(()).ok_or_else(opened)
+            if notes.operation.is_none() {
+                return Err(FailureKind::Superseded.because("it has been opened"));
+            }
+            configuration.is_dropped = true;
+            Ok(())
         };
         match self.change(name, id, &edit).await {
             Err(Failure { kind: FailureKind::NoSuchDataset | FailureKind::Superseded, .. }) => {

@@ -17,6 +17,7 @@ mod metering;
 mod outbox;
 mod pipeline;
 mod plain_get;
+mod plain_look_up;
 mod reads;
 mod restoring;
 mod rights;

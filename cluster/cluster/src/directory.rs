@@ -8,7 +8,9 @@ use async_trait::async_trait;
 use stratum_host::Host;
 use stratum_log::MetaError;
 use stratum_serving::{Directory, Hosts, Meters, Served, check_revision};
-use stratum_stack::{Database, Dataset, DatasetId, Failure, FailureKind, Format, Handle, Notes};
+use stratum_stack::{
+    Database, Dataset, DatasetId, Failure, FailureKind, Format, Handle, Notes, Operation,
+};
 use stratum_types::{LogId, NodeId};
 
 use crate::Node;
@@ -26,21 +28,7 @@ impl<D: Database> Directory<D> for Node {
         shards: u32,
         if_revision: Option<u64>,
     ) -> Result<bool, Failure> {
-        Directory::<D>::refresh(self).await?;
-        if Directory::<D>::find(self, name).is_some() {
-            return Ok(false);
-        }
-        if self.map().datasets.values().map(BTreeMap::len).sum::<usize>() >= DATASETS_MAX {
-            let why = format!("a cluster may have {DATASETS_MAX} tables; drop some, or share one");
-            return Err(FailureKind::Invalid.because(why));
-        }
-        let shards = self.shards_for_dataset(shards)?;
-        // Before any shard is made for it.
-        check_revision(if_revision, Directory::<D>::revision(self, name).await?)?;
-        match self.create_dataset::<D>(name, shards, if_revision).await {
-            Ok(outcome) => outcome,
-            Err(why) => Err(FailureKind::OutcomeUnknown.because(format!("{why}; try again"))),
-        }
+        self.create_if_free::<D>(name, shards, if_revision, None).await
     }
 
     async fn revision(&self, name: &str) -> Result<u64, Failure> {
@@ -48,11 +36,11 @@ impl<D: Database> Directory<D> for Node {
     }
 
     fn find(&self, name: &str) -> Option<Arc<Dataset>> {
-        self.whole_map()?.datasets.get(D::NAME)?.get(name).cloned()
+        self.map_for_calls()?.datasets.get(D::NAME)?.get(name).cloned()
     }
 
     fn list(&self) -> Vec<(String, Arc<Dataset>)> {
-        let datasets = self.whole_map().and_then(|map| map.datasets.get(D::NAME).cloned());
+        let datasets = self.map_for_calls().and_then(|map| map.datasets.get(D::NAME).cloned());
         datasets.into_iter().flatten().collect()
     }
 
@@ -63,7 +51,8 @@ impl<D: Database> Directory<D> for Node {
         old: &Notes,
         new: &Notes,
     ) -> Result<bool, Failure> {
-        if new.configuration.is_dropped && !old.configuration.is_dropped {
+        if new.configuration.is_dropped && !old.configuration.is_dropped && old.operation.is_none()
+        {
             self.take_point_before_drop().await;
         }
         let swap = |dataset: Option<Dataset>| {
@@ -108,7 +97,10 @@ impl<D: Database> Directory<D> for Node {
         // Whoever turns from the leader should not find the next lost with the same zone.
         let zone_of = |node: NodeId| map.nodes.get(&node).map(|it| &it.location.zone);
         let leader_zone = map.sequencer(shard).and_then(zone_of);
-        replicas.sort_by_cached_key(|&it| (is_down(it), !leads(it), zone_of(it) == leader_zone));
+        let successor = map.successor(shard);
+        replicas.sort_by_cached_key(|&it| {
+            (is_down(it), !leads(it), Some(it) != successor, zone_of(it) == leader_zone)
+        });
         let holds = |first| map.sequencer(shard).is_none_or(|sequencer| sequencer == first);
         let readers = match replicas.first() {
             Some(&leader) if holds(leader) && !map.hot.contains(&shard) => 1,
@@ -124,7 +116,7 @@ impl<D: Database> Directory<D> for Node {
     }
 
     fn frontend_of(&self, node: NodeId) -> Option<String> {
-        self.map().nodes.get(&node)?.frontends.get(D::NAME).cloned()
+        self.map_for_relays().nodes.get(&node)?.frontends.get(D::NAME).cloned()
     }
 
     fn common_format(&self) -> Format {
@@ -166,6 +158,30 @@ impl Node {
         Some(self.map()).filter(|map| self.check_seeds(map).is_ok())
     }
 
+    pub(crate) async fn create_if_free<D: Database>(
+        &self,
+        name: &str,
+        shards: u32,
+        if_revision: Option<u64>,
+        operation: Option<Operation>,
+    ) -> Result<bool, Failure> {
+        Directory::<D>::refresh(self).await?;
+        if Directory::<D>::find(self, name).is_some() {
+            return Ok(false);
+        }
+        if self.map().datasets.values().map(BTreeMap::len).sum::<usize>() >= DATASETS_MAX {
+            let why = format!("a cluster may have {DATASETS_MAX} tables; drop some, or share one");
+            return Err(FailureKind::Invalid.because(why));
+        }
+        let shards = self.shards_for_dataset(shards)?;
+        // Before any shard is made for it.
+        check_revision(if_revision, Directory::<D>::revision(self, name).await?)?;
+        match self.create_dataset::<D>(name, shards, if_revision, operation).await {
+            Ok(outcome) => outcome,
+            Err(why) => Err(FailureKind::OutcomeUnknown.because(format!("{why}; try again"))),
+        }
+    }
+
     fn shards_for_dataset(&self, asked: u32) -> Result<u32, Failure> {
         let map = self.map();
         let unfounded = || FailureKind::Unavailable.because("the cluster has not been founded yet");
@@ -181,6 +197,6 @@ impl Node {
     }
 }
 
-fn unavailable(why: MetaError) -> Failure {
+pub(crate) fn unavailable(why: MetaError) -> Failure {
     FailureKind::Unavailable.because(why.to_string())
 }

@@ -159,6 +159,8 @@ features! {
         BackupsSealLogins,
         /// A node without a replica ends ZooKeeper's and etcd's protocols itself, and has one stream to a replica.
         Gateways,
+        /// A node that starts while the MetaStore is down borrows the tables' routes from other nodes.
+        BorrowedRoutes,
         /// On full disks, a lease's keys are deleted in small steps.
         LeaseEndsArePaced,
         /// A write to a table may have conditions on the values of columns.
@@ -167,6 +169,8 @@ features! {
         Transactions,
         /// A table may have indexes that are sharded by value, and kept in its rows' transactions.
         GlobalIndexes,
+        /// A dataset's record may have an operation, which keeps it closed, and a table may be loaded meanwhile.
+        UnfinishedDatasets,
     }
 }
 

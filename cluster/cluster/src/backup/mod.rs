@@ -9,11 +9,13 @@
 //! pruning      deletes what has expired
 //! contents     what an archive can be restored to, by its `point_index`
 //! restore      founds a cluster on that, and `instances` restores one by itself
+//! export       reads one dataset out of it
 //! legacy       the same for archives of formats 1 to 7
 //! ```
 
 mod clocks;
 mod contents;
+mod export;
 mod instances;
 mod legacy;
 mod plan;
@@ -39,6 +41,7 @@ use stratum_stack::{Mark, Replica};
 use stratum_types::LogId;
 
 pub use self::contents::{Contents, Restorable, Span, Wanted};
+pub use self::export::{Export, Workspace};
 pub use self::instances::InstanceRestoration;
 pub use self::legacy::MARGIN;
 pub use self::plan::{BackupStatus, Destination, Plan};
@@ -184,14 +187,21 @@ impl Backups {
         let empty = (!first_shards.contains(&shard))
             .then_some(Origin { start: Mark::default(), fork: None });
         let (parent, split) = (self.node.map().ancestors(shard).next(), replica.layer::<Split>());
+        let node = self.node.downgrade();
         Arc::new(move || {
-            let split = split.clone();
+            let (split, log) = (split.clone(), parent.and_then(|it| node()?.log(it)));
             Box::pin(async move {
                 let Some((parent, split)) = parent.zip(split) else {
                     return Ok(empty);
                 };
-                let fork = split.find_fork(shard).await?;
-                Ok(fork.map(|(start, after)| Origin { start, fork: Some((parent, after)) }))
+                let Some(((start, after), log)) = split.find_fork(shard).await?.zip(log) else {
+                    return Ok(None);
+                };
+                // The parent's archive may come to hold other histories that pass this position.
+                let is_known =
+                    log.committed() >= after || log.barrier().await.is_ok_and(|tail| tail >= after);
+                let mark = log.chain().mark_at(after).filter(|_| is_known);
+                Ok(mark.map(|mark| Origin { start, fork: Some((parent, mark)) }))
             })
         })
     }

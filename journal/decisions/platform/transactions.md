@@ -131,6 +131,8 @@ With more parts the waste is in Prepares, which gave way at once. They now wait 
 **The last column was not kept** (5fce2913, `K_EARLY`). A retry there queues for the part that stopped it while it holds nothing, and then prepares the rest. That halves the Prepares in the worst overload, but a busy
 partition is then held for one commit more, so fewer get done at every rate. To do so only from the second or third retry on gave figures in between.
 
+With commits that grow so that at most 16,700 a second can be done, and 60,000 offered, the simulation did 16,100 with skew. So those that wait do not close the window.
+
 ## Reads that ask
 At 5,000 a second and Zipf 0.99, a hold of 12 ms meets about 2.4% of plain reads, by arithmetic. So the p99 was that of the reads that waited, and was the length of a hold.
 

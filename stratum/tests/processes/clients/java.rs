@@ -59,7 +59,8 @@ fn build(maven: &mut Command, target: &Path) -> String {
 /// Several run at once, so each is kept small.
 fn java(class_path: &str, class: &str) -> Command {
     let mut command = Command::new("java");
-    let small = ["-ea", "-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"];
+    let small =
+        ["-ea", "-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"];
     command.args(small).args(["-cp", class_path, class]);
     command
 }
@@ -84,7 +85,8 @@ fn the_example_builds_outside_the_checkout_and_prints_what_its_page_says() {
     fs::create_dir_all(&sources).unwrap();
     fs::write(sources.join("Example.java"), block("```java\n")).unwrap();
     fs::write(project.join("pom.xml"), PROJECT.replace("DEPENDENCY", block("```xml\n"))).unwrap();
-    let mut example = java(&build(maven(project).arg("compile"), &project.join("target")), "Example");
+    let mut example =
+        java(&build(maven(project).arg("compile"), &project.join("target")), "Example");
     let cluster = start(1, &[]);
     example.envs(variables(&cluster));
     assert_eq!(printed_by(example), block("```text\n"));

@@ -81,7 +81,8 @@ struct Cluster {
     sim: Sim,
     logs: [FakeLog; 2],
     nodes: Vec<Served<Counters>>,
-    _players: Vec<Task>,
+    /// By node, and then by shard.
+    players: Vec<Task>,
 }
 
 impl Cluster {
@@ -121,7 +122,7 @@ impl Cluster {
         sim.sleep(Duration::from_secs(1)).await;
         nodes[0].transact(DECIDER + 1).and(HELD - 1).await.unwrap();
         sim.sleep(Duration::from_secs(1)).await;
-        Self { sim: sim.clone(), logs, nodes, _players: players }
+        Self { sim: sim.clone(), logs, nodes, players }
     }
 
     /// Gives one that holds [`HELD`], and whose Decide is on its way to the log.
@@ -160,23 +161,21 @@ fn a_read_passes_a_transaction_that_is_undecided_and_waits_for_one_that_was_answ
 
 #[test]
 fn a_replica_that_has_missed_a_finish_takes_no_forgotten_transaction_for_undecided() {
-    Cluster::run(2, async |cluster| {
+    Cluster::run(2, async |mut cluster| {
+        // The follower must then ask the leader about the decider's shard.
+        drop(cluster.players.remove(2));
         let (Cluster { sim, logs, .. }, transacting) =
             (&cluster, cluster.begin_transaction().await);
-        logs[0].set_cut_off(FOLLOWER, true);
         logs[1].delay_appends(LEADER);
         logs[0].land_appends(LEADER);
         transacting.await;
 
-        // The read meets the intent, and the decider's shard answers only after the Forget.
-        logs[0].hold_barriers(true);
+        // The read meets the intent, and its question is answered only after the Forget.
+        sim.delay(&FOLLOWER.to_string(), &LEADER.to_string(), 600 * MILLISECOND);
         let reading = cluster.begin_read().await;
         logs[1].set_cut_off(FOLLOWER, true);
         logs[1].land_appends(LEADER);
-        sim.sleep(Duration::from_secs(1)).await;
-        logs[0].set_cut_off(FOLLOWER, false);
-        logs[0].hold_barriers(false);
-        sim.sleep(Duration::from_millis(200)).await;
+        sim.sleep(Duration::from_millis(1500)).await;
         logs[1].set_cut_off(FOLLOWER, false);
         assert_eq!(reading.await, 1);
     });
@@ -184,7 +183,7 @@ fn a_replica_that_has_missed_a_finish_takes_no_forgotten_transaction_for_undecid
 
 #[test]
 fn two_that_decide_where_the_other_holds_do_not_wait_out_their_patience() {
-    Cluster::run(1, async |Cluster { sim, nodes, _players, .. }| {
+    Cluster::run(1, async |Cluster { sim, nodes, players: _players, .. }| {
         let (began, transact) = (sim.elapsed(), |first, other| nodes[0].transact(first).and(other));
         let crossed = [transact(DECIDER, HELD), transact(HELD, DECIDER)];
         try_join_all(crossed.map(IntoFuture::into_future)).await.unwrap();
@@ -224,7 +223,7 @@ impl Load {
 
     /// Gives the shares of those that were offered that were done, that began again, and that decided in vain.
     fn offer_for_two_seconds(rate: usize, part_count: usize) -> [f64; 3] {
-        Cluster::run(1, async |Cluster { sim, logs, nodes, _players }| {
+        Cluster::run(1, async |Cluster { sim, logs, nodes, players: _players }| {
             let load =
                 Arc::new(Self { served: nodes[0].clone(), backing_off: Semaphore::new(2048) });
             let rank = || (0.6 * 2e7_f64.powf(sim.random() as f64 / u64::MAX as f64)).round();

@@ -71,6 +71,13 @@ class Faults:
         say(" of", victims := random.sample(self.gateways, random.randint(1, min(2, len(self.gateways)))))
         return victims
 
+    def _gateways_replica(self):
+        """The one that most of them call."""
+        def streams(node):
+            return sum(map(float, re.findall(r"(?m)^stratum_gateway_streams\{.*\} (\S+)", str(self.cluster.http("GET", "/metrics", node=node)[1]))))
+        say(" of", victims := [max(self._others(self.gateways), key=streams)])
+        return victims
+
     def _others(self, victims):
         return [node for node in self.cluster.nodes if node not in victims]
 
@@ -135,6 +142,18 @@ class Faults:
 
     def cut_gateway(self):
         self.cut(self._gateways())
+
+    def kill_replica(self):
+        self.kill(self._gateways_replica())
+
+    def slow_replica(self):
+        """It runs for a tenth of the time, as when a hypervisor withholds its cores. Its gateways should leave it."""
+        [node], pause = self._gateways_replica(), random.choice([0.05, 0.1, 0.2])
+        for _ in range(round(5 / pause)):
+            node.send(signal.SIGSTOP)
+            time.sleep(pause)
+            node.send(signal.SIGCONT)
+            time.sleep(pause / 9)
 
     # Power and disks
 

@@ -29,7 +29,8 @@ BEYOND_MEMORY = {"rows": 200_000, "row_bytes": 600, "zipf": 0.7}
 SCENES = {
     "heavy": Scene(("pause", "power_cut", "cut", "empty_disk", "kill", "old_disk", "term"), rate=250_000, disk_mb=1500, tune={"store_memory_mib": 128, "threads": 3}),
     "outages": Scene(("blackout", "kill_most", "pause_most", "resume", "cut"), orders=("lease", "split", "restore_tables", "seal", "index"), rate=50_000, disk_mb=900, tls=True, **BEYOND_MEMORY),
-    "gateways": Scene(("kill_gateway", "kill", "pause_gateway", "pause", "cut_gateway", "cut", "term_gateway", "term", "empty_disk"),
+    "gateways": Scene(("kill_gateway", "slow_replica", "kill", "pause_gateway", "pause", "kill_replica", "cut_gateway", "cut", "slow_replica", "term_gateway", "term",
+                       "empty_disk"),
                       orders=("rate_quota", "split", "move", "space_quota", "split", "move", "split"), nodes=8, gateways=3, bulk=True, seconds=90),
     "upgrade": Scene(("kill", "pause", "cut") * 3, orders=("split", "move", "restore_tables", "move", "split", "drain", "move"), last_faults=("remove",), nodes=7, upgrade=True, seconds=0),
     "disks": Scene(("kill_donor", "full_disk", "damage_donor", "hung_disk", "kill_auditors", "failed_sync"), orders=("seal", "switch", "switch"), rate=10_000, disk_mb=900,

@@ -242,7 +242,7 @@ func readTogether(ctx context.Context, count int) error {
 
 func getCount(account int) error {
 	o := begin("accounts", "read")
-	row, err := oneOf(getByGRPC, getByHTTP)(anyDeadline(), o, accountTable(account), accountKey(account, "count"))
+	row, err := oneOf(getByGRPC, getByHTTP, getByGoClient)(anyDeadline(), o, accountTable(account), accountKey(account, "count"))
 	o.Found = []Found{{Account: account, HasCount: true, Count: countOf(row)}}
 	return doneReading(o, err)
 }
@@ -267,7 +267,7 @@ func scanAccount(account int) error {
 
 // lookUp is recorded with the column as its kind.
 func lookUp(column string, value int64) error {
-	o, fetch := begin("accounts", column), oneOf(lookUpByGRPC, lookUpByHTTP)
+	o, fetch := begin("accounts", column), oneOf(lookUpByGRPC, lookUpByHTTP, lookUpByGoClient, lookUpByGoClient)
 	o.From = value
 	rows, err := allPages(func(page []byte, limit uint32) (*pb.RowsPage, error) {
 		return fetch(within(2000), o, &pb.LookUpRequest{Table: accountTable(0), Values: map[string]*pb.Value{column: integer(value)}, Page: page, Limit: limit})
@@ -335,10 +335,13 @@ func startAccounts() (readBack func()) {
 	loop(2, 40, func() { readTogether(anyDeadline(), oneOf(2, 3, 5)) })
 	loop(1, 1500, func() { readTogether(within(8000), accounts) })
 	loop(3, 20, func() { oneOf(getCount, scanAccount)(rand.IntN(accounts)) })
-	loop(3, 20, func() {
-		if isEmailIndexed.Load() {
-			lookUp("email", 1+rand.Int64N(emails))
+	loop(2, 30, func() {
+		// Those of the Go client then share a message, and so its barriers.
+		var together sync.WaitGroup
+		for left := 4; left > 0 && isEmailIndexed.Load(); left-- {
+			together.Go(func() { lookUp("email", 1+rand.Int64N(emails)) })
 		}
+		together.Wait()
 	})
 	loop(2, 60, func() { lookUp("team", rand.Int64N(teams)) })
 	return func() {

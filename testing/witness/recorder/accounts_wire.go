@@ -119,6 +119,28 @@ func transactByGoClient(ctx context.Context, o *Op, request *pb.TransactRequest)
 	return answer, nil
 }
 
+func getByGoClient(ctx context.Context, o *Op, table string, key *pb.Key) (*pb.Row, error) {
+	o.Via = "go"
+	row, err := goClient.Table(table).Get(ctx, string(key.Partition), string(key.Sort))
+	if errors.Is(err, stratum.ErrNoSuchRow) {
+		return nil, nil
+	}
+	return protoRow(&row), err
+}
+
+// lookUpByGoClient gives all rows as one page.
+func lookUpByGoClient(ctx context.Context, o *Op, request *pb.LookUpRequest) (*pb.RowsPage, error) {
+	o.Via = "go"
+	page := &pb.RowsPage{}
+	for row, err := range goClient.Table(request.Table).LookUp(ctx, plainColumns(request.Values)) {
+		if err != nil {
+			return nil, err
+		}
+		page.Rows = append(page.Rows, protoRow(&row))
+	}
+	return page, nil
+}
+
 type jsonRow struct {
 	Partition, Sort string
 	Version         uint64

@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"stratum.example/stratum"
@@ -32,9 +34,38 @@ func startBulk() {
 		client := etcdClient()
 		loop(1, 100, func() { bulkKVRound(client) })
 		b := &bulkDirectory{z: &zkSession{}, path: fmt.Sprint("/bulk", worker), model: map[string]string{}}
-		zkCreate(b.path)
+		zkCreate("", b.path)
 		loop(1, 30, b.call)
 	}
+	startColdTree()
+}
+
+// A recursive watch needs the ACLs of a changed node's ancestors. These have more data than the nodes have memory, and nothing else reads them.
+func startColdTree() {
+	const root, directories, perCall = "/cold", 4000, 100
+	leaf := func(n int64) string { return fmt.Sprint(root, "/", n%directories, "/leaf") }
+	zkCreate("", root)
+	for first := int64(0); first < directories; first += perCall {
+		var parents, leaves []string
+		for n := first; n < first+perCall; n++ {
+			parents, leaves = append(parents, path.Dir(leaf(n))), append(leaves, leaf(n))
+		}
+		zkCreate(string(padding), parents...)
+		zkCreate("", leaves...)
+	}
+	var next atomic.Int64
+	z := &zkSession{}
+	loop(1, 10, func() {
+		if z.isExpired {
+			z = &zkSession{}
+		}
+		if z.connect() {
+			z.pipeline(time.Second, zkCall{opSetData, jute{}.text(leaf(next.Add(1))).text("x").int(anyVersion), nil})
+		}
+	})
+	loop(2, 100, func() {
+		zkMirror(&zkSession{recursivePaths: []string{root}}, 3, func() []string { return []string{leaf(next.Load()), leaf(next.Load() + 1)} })
+	})
 }
 
 func expectItems(what string, got, want []string) bool {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 )
@@ -229,13 +230,27 @@ func (z *zkSession) close() bool {
 	return z.connect() && z.pipeline(5*time.Second, zkCall{op: opClose}) || z.isExpired
 }
 
-func watchedTop(n int) string { return fmt.Sprint(watchedRoot, "/a", n%watchedTops) }
-
 func watchedPath(n int) string {
 	if n < watchedTops {
-		return watchedTop(n)
+		return fmt.Sprint(watchedRoot, "/a", n)
 	}
-	return fmt.Sprint(watchedTop(n), "/b", n/watchedTops)
+	return fmt.Sprint(watchedPath(n%watchedTops), "/b", n/watchedTops)
+}
+
+func watchedPaths(numbers []int) (paths []string) {
+	for _, n := range numbers {
+		paths = append(paths, watchedPath(n))
+	}
+	return paths
+}
+
+func zkMirrorChurn() {
+	draw := func() []string { return watchedPaths(rand.Perm(watchedNodes)[:1+rand.IntN(watchedNodes)]) }
+	if oneIn(2) {
+		zkMirror(&zkSession{recursivePaths: []string{watchedRoot}}, 50, draw)
+	} else {
+		zkMirror(&zkSession{persistentPaths: watchedPaths(rand.Perm(watchedNodes))}, 50, draw)
+	}
 }
 
 // zkChurner makes, changes and deletes the nodes that the mirrors watch.
@@ -269,17 +284,18 @@ func zkChurner() func() {
 }
 
 // zkMirror keeps persistent or recursive watches across reconnects. A node that differs from its last look must have had an event since.
-func zkMirror() {
-	isRecursive, seen, heard, toList := oneIn(2), map[string]Row{}, map[string]bool{}, map[string]bool{}
-	z := &zkSession{onEvent: func(kind int, path string) {
-		heard[path], toList[path] = true, toList[path] || isRecursive && kind == childrenChanged
-	}}
+func zkMirror(z *zkSession, pauseMs int, drawPaths func() []string) {
+	isRecursive, seen, heard, toList := z.recursivePaths != nil, map[string]Row{}, map[string]bool{}, []string{}
+	z.onEvent = func(kind int, path string) {
+		if heard[path] = true; isRecursive && kind == childrenChanged {
+			toList = append(toList, path)
+		}
+	}
 	defer z.disconnect()
-	if !z.connect() || !z.addWatches(isRecursive) {
+	if !z.connect() || !z.addWatches() {
 		return
 	}
-	look := func(n int) zkCall {
-		path := watchedPath(n)
+	look := func(path string) zkCall {
 		return zkCall{opExists, jute{}.text(path).flag(false), func(code int, reply jute) {
 			var row Row
 			if code == 0 {
@@ -291,19 +307,19 @@ func zkMirror() {
 				row.Children = 0
 			}
 			was, isKnown := seen[path]
-			isTold := heard[path] || toList[watchedRoot] || toList[watchedTop(n)]
+			isTold := heard[path] || slices.ContainsFunc(toList, func(above string) bool { return strings.HasPrefix(path, above+"/") })
 			expect("zk-watches", !isKnown || was == row || isTold, "a watched node changed in silence", path, was, row, z.via, isRecursive)
 			seen[path], heard[path] = row, false
 		}}
 	}
 	for round := 0; round < 300 && !z.isExpired && !isStopping.Load(); round++ {
-		if nap(50); oneIn(10) {
+		if nap(pauseMs); oneIn(500 / pauseMs) {
 			z.disconnect()
 			nap(300)
 		}
 		var looks []zkCall
-		for _, n := range rand.Perm(watchedNodes)[:1+rand.IntN(watchedNodes)] {
-			looks = append(looks, look(n))
+		for _, path := range drawPaths() {
+			looks = append(looks, look(path))
 		}
 		if z.connect() {
 			z.pipeline(2*time.Second, looks...)
@@ -311,18 +327,13 @@ func zkMirror() {
 	}
 }
 
-func (z *zkSession) addWatches(isRecursive bool) bool {
-	paths, mode := &z.recursivePaths, 1
-	if z.recursivePaths = []string{watchedRoot}; !isRecursive {
-		paths, mode, z.recursivePaths = &z.persistentPaths, 0, nil
-		for n := range watchedNodes {
-			z.persistentPaths = append(z.persistentPaths, watchedPath(n))
-		}
-	}
+func (z *zkSession) addWatches() bool {
 	var calls []zkCall
 	isRefused := false
-	for _, path := range *paths {
-		calls = append(calls, zkCall{opAddWatch, jute{}.text(path).int(mode), func(code int, _ jute) { isRefused = isRefused || code != 0 }})
+	for mode, paths := range [][]string{z.persistentPaths, z.recursivePaths} {
+		for _, path := range paths {
+			calls = append(calls, zkCall{opAddWatch, jute{}.text(path).int(mode), func(code int, _ jute) { isRefused = isRefused || code != 0 }})
+		}
 	}
 	return z.pipeline(2*time.Second, calls...) && !isRefused
 }
@@ -346,13 +357,13 @@ func readZooKeeper() {
 	}
 }
 
-func zkCreate(paths ...string) {
+func zkCreate(data string, paths ...string) {
 	insist("make nodes", func() error {
 		z, made := &zkSession{}, 0
 		defer z.disconnect()
 		var calls []zkCall
 		for _, path := range paths {
-			calls = append(calls, zkCall{opCreate, jute{}.create(path, "", persistent), func(code int, _ jute) {
+			calls = append(calls, zkCall{opCreate, jute{}.create(path, data, persistent), func(code int, _ jute) {
 				if code == 0 || code == errNodeExists {
 					made++
 				}
@@ -370,7 +381,7 @@ func startZooKeeper() (readBack func()) {
 	for n := range registers {
 		paths = append(paths, register(n))
 	}
-	zkCreate(paths...)
+	zkCreate("", paths...)
 	for range 14 {
 		loop(1, 70, zkPipeliner())
 	}
@@ -381,6 +392,6 @@ func startZooKeeper() (readBack func()) {
 		loop(1, 1500, func() { zkCrowd(register(n)) })
 	}
 	loop(30, 100, zkIdler)
-	loop(6, 100, zkMirror)
+	loop(6, 100, zkMirrorChurn)
 	return readZooKeeper
 }

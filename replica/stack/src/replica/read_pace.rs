@@ -9,7 +9,7 @@ use std::time::Duration;
 use stratum_host::Instant;
 
 /// What all the reads of a round wait for it to begin, together.
-const WAITS_WORTH_A_ROUND: Duration = Duration::from_millis(60);
+const WAITS_WORTH_A_ROUND: Duration = Duration::from_millis(30);
 /// Each round also brings each client another message, so closer ones cost more than they save.
 const GAP_MIN: Duration = Duration::from_micros(900);
 const GAP_MAX: Duration = Duration::from_micros(1500);
@@ -24,14 +24,17 @@ const ROUND_TRIP_DRIFT: Duration = Duration::from_micros(10);
 const TRIAL_PERIOD: Duration = Duration::from_millis(100);
 /// Each gap in whose last third a read came earns a credit, and each other one costs one.
 const CREDIT_MAX: u8 = 8;
+/// How much of the past the rate keeps at each round.
+const MEMORY: f64 = 0.9;
 
 #[derive(Default)]
 pub(super) struct ReadPace {
     last_began: Instant,
     /// How long after it was due the last round began. A busy loop's timers are late by half a gap.
     lateness: Duration,
-    /// The mean time between two reads.
-    spacing: Duration,
+    /// Sums over the latest rounds. Reads are counted in clumps, so one round says little of their rate.
+    reads: f64,
+    seconds: f64,
     least_round_time: Duration,
     mean_round_time: Duration,
     /// Rounds are spaced while there is any.
@@ -63,8 +66,10 @@ impl ReadPace {
         } else if reads > 1 && now >= self.next_trial {
             self.credit = 1;
         }
-        let spacing = (now - self.last_began).min(GAP_MAX).div_f64(reads.max(1) as f64);
-        (self.spacing, self.last_began) = ((self.spacing * 7 + spacing) / 8, now);
+        self.reads = self.reads * MEMORY + reads as f64;
+        self.seconds =
+            self.seconds * MEMORY + (now - self.last_began).min(2 * GAP_MAX).as_secs_f64();
+        self.last_began = now;
     }
 
     /// `has_overlapped` says that a read waits for the next round already.
@@ -78,7 +83,8 @@ impl ReadPace {
 
     fn gap(&self) -> Duration {
         // A gap gathers `gap / spacing` reads, which wait half of it each.
-        let squared = 2.0 * WAITS_WORTH_A_ROUND.as_secs_f64() * self.spacing.as_secs_f64();
+        let spacing = self.seconds / self.reads.max(1.0);
+        let squared = 2.0 * WAITS_WORTH_A_ROUND.as_secs_f64() * spacing;
         let worthy = Duration::from_secs_f64(squared.sqrt()).clamp(GAP_MIN, GAP_MAX);
         let wait_for_cores = self.mean_round_time.saturating_sub(self.least_round_time);
         let allowed = DELAY_MAX.saturating_sub(self.mean_round_time);
@@ -109,9 +115,19 @@ mod tests {
     fn the_gap_follows_the_rate_however_late_the_timers_are() {
         for late in [0, 200, 500] {
             assert_eq!(mean_gap(25_000.0, &[200], late), 1500);
-            assert!((1080..1110).contains(&mean_gap(100_000.0, &[200], late)));
+            assert!((1080..1110).contains(&mean_gap(50_000.0, &[200], late)));
             assert_eq!(mean_gap(1_000_000.0, &[200], late), 900);
         }
+    }
+
+    #[test]
+    fn reads_that_are_counted_in_clumps_get_the_gap_of_their_rate() {
+        let (mut pace, mut now) = (ReadPace::default(), Instant::default());
+        for reads in [2, 398].repeat(50) {
+            now = now + Duration::from_millis(1);
+            pace.begin_round(now, reads, now);
+        }
+        assert_eq!(pace.gap(), GAP_MIN);
     }
 
     #[test]

@@ -41,7 +41,7 @@ Pairs are p50/p99 in ms. "Withheld" is the CPU-seconds that the host took from t
 
 The two quiet runs are the fourth and the last: 53,700 against 80,900 a core, or 1.51 times. The referee itself ran late in the second, third, fifth, sixth and seventh, and drops a call that it is a second late for. We did not keep the reasons for the failures.
 
-**Three runs of the new builds failed calls, and none of 97c10ed1's did, though one of those lost 484 s.** So the new code may bear a starved machine worse. It runs fewer loops, and ZooKeeper's gateways now send their calls to the leader too. These runs cannot tell that from the host's noise. It is the first thing to measure next.
+**Three runs of the new builds failed calls, and none of 97c10ed1's did, though one of those lost 484 s.** So the new code may bear a starved machine worse. It runs fewer loops, and ZooKeeper's gateways now send their calls to the leader too. These runs cannot tell that from the host's noise. [A repeatable stand-in](../decisions/speed/a-starved-host.md) later found no regression.
 
 At 650,000 the guided build took 7.49 cores, with reads at 3.02/13.3 and writes at 6.21/108. No call failed, the longest stall was 73 ms, and the host withheld 10 s.
 

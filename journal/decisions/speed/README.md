@@ -47,4 +47,6 @@
 - [Herds and floods](herds-and-floods.md): crowds of watchers, turns for ports, and pacing by lag
 - [A profile-guided build](a-profile-guided-build.md)
 - [Fewer loops, and honest gaps between read rounds](fewer-loops-and-honest-gaps.md)
+- [A starved host](a-starved-host.md): no regression, and the rule for loops stays
+- [More polls, sliced apply, and a pace that knows its rate](polls-slices-and-the-pace.md), and what floods still miss
 - [Lone ZooKeeper calls](connections-in-batches.md): one route through gateways, and batches of connections that gained nothing

@@ -28,7 +28,7 @@ Pairs are p50/p99 in ms. One setting's cores varied by a fifth, so the cores sho
 | a loop with a backlog polls every 0.15 ms | 4.25 | 2.54/4.45 | 3.97 | 2.94/5.57 |
 | a turn is 0.2 ms, and 0.15 more for each other loop | 4.22 | 2.56/4.45 | 3.77 | 2.56/5.44 |
 | gaps of about 1 ms | 4.86 | 2.45/5.54 | 3.63 | 2.51/5.12 |
-| those three, and shorter gaps between write rounds | 4.85 | 2.27/6.11 | 4.26 | 2.38/5.12 |
+| about those three, and shorter gaps between write rounds | 4.85 | 2.27/6.11 | 4.26 | 2.38/5.12 |
 | a head start of 0.05 ms for clients | 4.60 | 2.85/5.60 | | |
 | a loop joins after 2 ms even if the loops are enough | | | 3.65 | 2.88/6.01 |
 

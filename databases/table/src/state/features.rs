@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{DatasetId, Fault, Feature, Read, Txn};
+use stratum_stack::{DatasetId, Fault, Feature, Read, Txn, View};
+use stratum_types::wire;
 
 use super::apply::{ROW_ALLOWANCE, Step};
 use super::chores::Chores;
@@ -38,6 +39,8 @@ pub struct Features {
     /// Until there was one, no write looks for any.
     pub has_reverse_entries: bool,
     pub global: Vec<ShardIndex>,
+    /// Whether the table has been given any, in format 8 or later. It then takes no `Load`.
+    pub has_settings: bool,
 }
 
 impl Features {
@@ -60,6 +63,29 @@ impl Features {
     }
 }
 
+/// Spares a run of reads the decoding of the same features again.
+#[derive(Default)]
+pub(crate) struct LastFeatures {
+    encoded: Vec<u8>,
+    decoded: Features,
+}
+
+impl LastFeatures {
+    /// There are none unless the view [lends](View::lend) them.
+    pub fn lent_by(&mut self, view: &View, table: DatasetId) -> Option<&Features> {
+        let mut are_current = false;
+        view.lend(&Space::Features.of(table), |lent| {
+            let Some(encoded) = lent else { return };
+            if encoded != self.encoded {
+                let Ok(decoded) = wire::decode(encoded) else { return };
+                *self = Self { encoded: encoded.to_vec(), decoded };
+            }
+            are_current = true;
+        });
+        are_current.then_some(&self.decoded)
+    }
+}
+
 /// Has the table give out only versions above `floor` from now on.
 pub(super) fn skip_versions(txn: &mut Txn, table: DatasetId, floor: u64) -> Result<(), Fault> {
     let mut head = Head::read(txn, table)?;
@@ -74,6 +100,7 @@ pub(super) fn skip_versions(txn: &mut Txn, table: DatasetId, floor: u64) -> Resu
 pub(super) fn configure(txn: &mut Txn, table: DatasetId, new: Settings) -> Result<(), Fault> {
     let (mut head, mut features) = (Head::read(txn, table)?, Features::read(txn, table)?);
     let mut chores = Chores::read(txn, table)?;
+    features.has_settings = txn.has(Feature::UnfinishedDatasets);
     features.feed_retention_ms = new.feed_retention_ms;
     if features.has_feed() {
         feed::log_of(table).skip_to(txn, head.last_version)?;

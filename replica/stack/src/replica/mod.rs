@@ -19,6 +19,7 @@ mod levels;
 mod load;
 mod mismatch;
 mod new_databases;
+mod offline;
 mod player;
 mod progress;
 mod proposer;
@@ -53,6 +54,7 @@ pub use self::format::Format;
 pub(crate) use self::inbox::Ticket;
 pub(crate) use self::levels::{AsService, Levels, Machine};
 pub use self::load::Load;
+pub use self::offline::Offline;
 pub(crate) use self::proposer::READY_CHECK;
 pub use self::rebuild::Rebuild;
 pub use self::salvage::StoredState;
@@ -79,9 +81,14 @@ pub struct Replica {
 }
 
 impl Replica {
-    pub(crate) fn start(shared: Arc<Shared>, levels: Levels) -> (Self, Task) {
+    fn assemble(shared: Arc<Shared>, levels: Levels) -> Self {
         let replica = Self { shared, levels: Arc::new(levels) };
         replica.shared.levels.get_or_init(|| Arc::downgrade(&replica.levels));
+        replica
+    }
+
+    pub(crate) fn start(shared: Arc<Shared>, levels: Levels) -> (Self, Task) {
+        let replica = Self::assemble(shared, levels);
         let host = replica.shared.peers.host();
         let loaded = replica.load_if_matched();
         if let Ok(view) = &loaded {
@@ -176,6 +183,11 @@ impl Replica {
     /// About how long committed entries are waiting for the player, unless a layer holds it back.
     pub fn lag(&self) -> Duration {
         self.shared.lag.lock().at(self.shared.peers.host().now())
+    }
+
+    /// How far this node knows the log to be committed.
+    pub fn committed(&self) -> Position {
+        self.shared.log.committed()
     }
 
     pub fn shard(&self) -> LogId {

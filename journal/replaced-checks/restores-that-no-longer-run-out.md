@@ -8,3 +8,7 @@ The script is unchanged. It has moved to the long suite, where it may take 2,400
 
 In CI, `instance_restores_run_out` takes its place. It begins at the same floor, demands that eleven restores are all taken, and now also restores the whole cluster to a point from before them.
 Five steps of 10<sup>12</sup> would have the rest refused, so it fails if restores use up tokens again. No test in CI reaches that refusal any more.
+
+## Checked independently
+A model that wrote neither script compared them. The new one is stricter than it was, and the long one is unchanged.
+Neither now reaches the refusal, so no test shows that a cluster at that limit can still be restored.

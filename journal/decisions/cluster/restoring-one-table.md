@@ -22,6 +22,8 @@ So the command applies each intent of the table whose decider's shard has a reco
 a Decide in it has all of its Prepares in it, and a Forget all of its Finishes. The decider may be in another table, on a shard that this one lacks.
 That shard is then replayed only for its records. A shard of the table may so be replayed twice, which was chosen over keeping them all.
 
+With a trap in place of that step, the test of transfers crashed in three runs of three. So its points do have such intents.
+
 ## How the rows get in
 
 | option | |

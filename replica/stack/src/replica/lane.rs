@@ -49,6 +49,11 @@ impl Lane {
         self.commands.cost()
     }
 
+    /// When the command that is next was made.
+    pub fn next_made(&self) -> Option<Instant> {
+        self.commands.iter().next().map(|(next, _)| next.0.made)
+    }
+
     /// Whose command is next, and about what the next batch weighs.
     pub fn next_client_and_weight(&self, weight_max: usize) -> Option<(ClientId, usize)> {
         let (next, weight) = self.commands.iter().next()?;

@@ -178,6 +178,11 @@ impl Replica {
         self.shared.lag.lock().at(self.shared.peers.host().now())
     }
 
+    /// How long the small command whose turn is next has waited to go to the log.
+    pub fn write_wait(&self) -> Duration {
+        self.shared.inbox.common_wait()
+    }
+
     pub fn shard(&self) -> LogId {
         self.shared.shard
     }

@@ -18,6 +18,7 @@ use stratum_types::LogId;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc;
 
+use super::delay::{Delay, Motive, SAMPLE_INTERVAL, SAMPLE_WAIT_MAX};
 use super::offers::{Inquiry, Offer, Rate};
 use super::own_replica::Echo;
 use super::pipe::{Broken, Header, Pipe, records};
@@ -59,6 +60,11 @@ pub trait Responder: Send + 'static {
 
     /// Whether all that it has taken has its answer, in a batch that has been sealed.
     fn is_settled(&self) -> bool;
+
+    /// When the oldest call came that waits in a queue of its own.
+    fn queued_since(&self) -> Option<Instant> {
+        None
+    }
 }
 
 /// Opens a tunnel.
@@ -77,14 +83,15 @@ struct Downlinks<D: Database, U> {
     replica: Handle<D>,
     upstream: Arc<U>,
     rate: Mutex<Rate>,
+    delay: Mutex<Delay>,
 }
 
 impl<D: Database> Served<D> {
     /// Serves gateways from this node's `replica`, until it is dropped.
     pub async fn serve_gateways(&self, replica: Handle<D>, upstream: Arc<impl Upstream>) {
         let (host, shard) = (self.host(), replica.replica().shard());
-        let all =
-            Arc::new(Downlinks { host: host.clone(), replica, upstream, rate: Mutex::default() });
+        let (rate, delay) = Default::default();
+        let all = Arc::new(Downlinks { host: host.clone(), replica, upstream, rate, delay });
         let (peers, (arrive, mut arrivals)) =
             (self.peers_for_streams(shard), mpsc::unbounded_channel());
         self.shared.local_streams.lock().insert(shard, arrive.clone());
@@ -97,12 +104,18 @@ impl<D: Database> Served<D> {
         let _echoes = peers.serve(|_, Echo, responder| responder.reply(&()));
         let open = host.metrics().labelled("database", D::NAME).labelled("shard", shard);
         let open = open.gauge("gateway_streams", "Gateways that this replica serves");
-        let mut streams = FuturesUnordered::new();
+        let (mut streams, mut sampling) = (FuturesUnordered::new(), None);
         loop {
             open.set(streams.len() as i64);
+            if streams.is_empty() {
+                sampling = None;
+                all.delay.lock().forget_samples();
+            } else if sampling.is_none() {
+                sampling = Some(host.spawn(all.clone().keep_sampling_delay()));
+            }
             tokio::select! {
                 biased;
-                Some(_) = streams.next() => {}
+                Some(_) = streams.next() => all.delay.lock().note_departure(host.now()),
                 Some(stream) = arrivals.recv() => streams.push(host.run(all.clone().serve(stream))),
             }
         }
@@ -121,11 +134,30 @@ impl<D: Database, U: Upstream> Downlinks<D, U> {
         self.host.timeout(PATIENCE, self.replica.read()).await.ok()?.ok().map(drop)
     }
 
-    async fn offer(&self, Inquiry { position, calls_per_second }: Inquiry) -> Option<Offer> {
+    /// A sample is the wait for a core, and then for a barrier or for a turn to write.
+    async fn keep_sampling_delay(self: Arc<Self>) {
+        let (host, replica) = (&self.host, self.replica.replica());
+        loop {
+            let (due, reads) = (host.now() + SAMPLE_INTERVAL, replica.load().reads);
+            host.sleep_until(due).await;
+            let write_wait = replica.write_wait();
+            // It then shares their round.
+            if replica.load().reads != reads {
+                let _ = host.timeout(SAMPLE_WAIT_MAX, self.replica.read()).await;
+            }
+            self.delay.lock().add_sample(write_wait.max(host.now() - due));
+        }
+    }
+
+    async fn offer(&self, inquiry: Inquiry) -> Option<Offer> {
+        let Inquiry { position, calls_per_second, motive, delay_bound } = inquiry;
         self.replica.replica().readiness().new_clients.ok()?;
+        let is_quick =
+            self.delay.lock().welcomes(motive, delay_bound, calls_per_second, self.host.now());
+        (is_quick || motive == Motive::Need).then_some(())?;
         self.pass_barrier().await?;
         let has_room = self.is_fit() && self.rate.lock().reserve(calls_per_second, self.host.now());
-        Some(Offer { can_resume: self.upstream.can_resume(position), has_room })
+        Some(Offer { can_resume: self.upstream.can_resume(position), has_room, is_quick })
     }
 
     async fn serve(self: Arc<Self>, mut stream: Box<dyn Connection>) -> Result<(), Broken> {
@@ -221,5 +253,8 @@ impl<D: Database, U: Upstream> Downlink<'_, D, U> {
         }
         self.told.is_parting = !all.is_fit() || all.rate.lock().should_shed(now);
         self.owes_header = true;
+        let delay = &mut *all.delay.lock();
+        delay.note_queued(now - self.responder.queued_since().unwrap_or(now));
+        self.told.delay_millis = delay.median().as_millis().try_into().unwrap_or(u16::MAX);
     }
 }

@@ -8,6 +8,7 @@
 //! uplink       the gateway's end: keeps a stream open, and moves it from replica to replica
 //! downlink     the replica's end
 //! offers       which replica a gateway takes
+//! delay        whether that is slow, and another quicker
 //! own_replica  whether that is the one on its own node
 //! payers       whom the replica charges
 //! pipe         the bytes
@@ -16,6 +17,7 @@
 //! A gateway sends a *beat* at each tick. The replica says in each batch up to which beat the renewals
 //! that it was sent have counted. `testing/models/src/gateway.rs` has the rules of a move.
 
+mod delay;
 mod downlink;
 mod offers;
 mod own_replica;

@@ -13,6 +13,7 @@ use stratum_net::{Message, Peers, Request};
 use stratum_stack::Database;
 use stratum_types::{LogId, NodeId};
 
+use super::delay::Motive;
 use crate::Served;
 
 /// A replica takes further gateways up to so many calls a second, which are about half a core's work.
@@ -29,6 +30,9 @@ pub(super) struct Inquiry {
     /// See [`Downstream::position`](super::Downstream::position).
     pub position: u64,
     pub calls_per_second: u64,
+    pub motive: Motive,
+    /// See [`Motive::delay_bound`].
+    pub delay_bound: Duration,
 }
 
 impl Message for Inquiry {
@@ -36,7 +40,7 @@ impl Message for Inquiry {
 }
 
 impl Request for Inquiry {
-    /// There is none from a replica that cannot serve.
+    /// There is none from a replica that cannot serve, or that is too slow for a gateway with a choice.
     type Reply = Option<Offer>;
 }
 
@@ -46,10 +50,11 @@ pub(super) struct Offer {
     /// Without that, the gateway must hang up on its clients.
     pub can_resume: bool,
     pub has_room: bool,
+    pub is_quick: bool,
 }
 
 impl Offer {
-    pub const BEST: Self = Self { can_resume: true, has_room: true };
+    pub const BEST: Self = Self { can_resume: true, has_room: true, is_quick: true };
 }
 
 /// Counts calls by the second.
@@ -117,7 +122,11 @@ pub(super) async fn best_offer(
 ) -> Option<(NodeId, Offer)> {
     let fallback = Mutex::new(None::<(NodeId, Offer)>);
     let ask = async |node| {
-        let offer = peers.call(node, &inquiry, wait).await.ok()??;
+        let sent = peers.host().now();
+        let mut offer = peers.call(node, &inquiry, wait).await.ok()??;
+        // An idle replica has no samples, so its barrier and its distance must speak for it.
+        offer.is_quick &=
+            inquiry.motive != Motive::Delay || peers.host().now() - sent < inquiry.delay_bound;
         let mut fallback = fallback.lock();
         *fallback = fallback.filter(|(_, known)| *known >= offer).or(Some((node, offer)));
         (offer == Offer::BEST).then_some((node, offer))

@@ -13,7 +13,7 @@ const READ_BYTES: usize = 64 << 10;
 /// A buffer that a burst has grown beyond this is freed once it is empty.
 const SPARE_BYTES_MAX: usize = 1 << 20;
 /// A length, and a [`Header`].
-const FRAME_HEAD_BYTES: usize = 4 + 8 + 1;
+const FRAME_HEAD_BYTES: usize = 4 + 8 + 1 + 2;
 const RECORD_HEAD_BYTES: usize = 4 + 8 + 1;
 
 /// The stream cannot go on. The gateway opens another.
@@ -74,6 +74,8 @@ pub(super) struct Header {
     pub beat: u64,
     /// A replica would have the gateway go elsewhere. A gateway is going, and sends no more calls.
     pub is_parting: bool,
+    /// A replica's [delay](super::delay).
+    pub delay_millis: u16,
 }
 
 pub(super) struct Pipe {
@@ -92,7 +94,8 @@ impl Pipe {
         loop {
             if let Some(mut head) = self.input.get(..FRAME_HEAD_BYTES) {
                 let length = head.get_u32_le() as usize;
-                let header = Header { beat: head.get_u64_le(), is_parting: head.get_u8() != 0 };
+                let (beat, is_parting) = (head.get_u64_le(), head.get_u8() != 0);
+                let header = Header { beat, is_parting, delay_millis: head.get_u16_le() };
                 if self.input.len() >= FRAME_HEAD_BYTES + length {
                     self.input.advance(FRAME_HEAD_BYTES);
                     return Poll::Ready(Ok((header, self.input.split_to(length).freeze())));
@@ -115,6 +118,7 @@ impl Pipe {
         self.output.extend_from_slice(&(batch.len() as u32).to_le_bytes());
         self.output.extend_from_slice(&header.beat.to_le_bytes());
         self.output.push(header.is_parting.into());
+        self.output.extend_from_slice(&header.delay_millis.to_le_bytes());
         self.output.append(batch);
         batch.shrink_to(SPARE_BYTES_MAX);
     }

@@ -21,6 +21,7 @@ use stratum_types::{LogId, NodeId};
 use tokio::io::AsyncReadExt;
 use tokio::sync::Notify;
 
+use super::delay::{Motive, SLOW};
 use super::downlink::OpenStream;
 use super::offers::{Inquiry, Offer, Rate, best_offer};
 use super::own_replica::{Carried, Preference, is_near};
@@ -40,6 +41,8 @@ const OPENING_BYTES_PER_TICK: usize = 64 << 10;
 const TICKS_TO_PART: u32 = 10;
 /// How often a gateway asks the replicas that it would prefer.
 const TICKS_TO_RETURN: u32 = 100;
+/// And how often any others, while its own is slow.
+const TICKS_TO_LEAVE_SLOW: u32 = 5;
 const TICKS_A_SECOND: u64 = 10;
 const TICKS_TO_CLOSE_IDLE: u32 = 100;
 /// The first for an offer. It doubles while there is none.
@@ -259,8 +262,9 @@ impl<D: Database> Uplink<D> {
     async fn find_any(&self, downstream: &impl Downstream) -> (NodeId, Pipe) {
         let mut wait = OFFER_WAIT;
         loop {
+            let inquiry = self.inquiry(downstream, Motive::Need, Duration::ZERO);
             let nodes = self.replicas_by_preference();
-            if let Some(found) = self.find(downstream, nodes, wait, |_| true).await {
+            if let Some(found) = self.find(inquiry, nodes, wait, |_| true).await {
                 return found;
             }
             wait = (2 * wait).min(PATIENCE);
@@ -268,15 +272,19 @@ impl<D: Database> Uplink<D> {
         }
     }
 
+    fn inquiry(&self, downstream: &impl Downstream, motive: Motive, delay: Duration) -> Inquiry {
+        let calls_per_second = self.rate.lock().per_second(self.host().now());
+        let (position, delay_bound) = (downstream.position(), motive.delay_bound(delay));
+        Inquiry { position, calls_per_second, motive, delay_bound }
+    }
+
     async fn find(
         &self,
-        downstream: &impl Downstream,
+        inquiry: Inquiry,
         nodes: Vec<NodeId>,
         wait: Duration,
         will_do: fn(Offer) -> bool,
     ) -> Option<(NodeId, Pipe)> {
-        let calls_per_second = self.rate.lock().per_second(self.host().now());
-        let inquiry = Inquiry { position: downstream.position(), calls_per_second };
         let (node, offer) = best_offer(&self.peers, nodes, inquiry, wait).await?;
         will_do(offer).then_some(())?;
         let stream = self.host().timeout(2 * wait, self.dial(node)).await.ok()??;
@@ -286,14 +294,14 @@ impl<D: Database> Uplink<D> {
     /// Like [`find`](Self::find), for a gateway that is well served by its own replica.
     async fn find_near(
         &self,
-        downstream: &impl Downstream,
+        inquiry: Inquiry,
         nodes: Vec<NodeId>,
         wait: Duration,
     ) -> Option<(NodeId, Pipe)> {
         let are_near = join_all(nodes.iter().map(|&node| is_near(&self.peers, node))).await;
         let near =
             nodes.into_iter().zip(are_near).filter_map(|(it, is_near)| is_near.then_some(it));
-        self.find(downstream, near.collect(), wait, |offer| offer == Offer::BEST).await
+        self.find(inquiry, near.collect(), wait, |offer| offer == Offer::BEST).await
     }
 
     async fn dial(&self, node: NodeId) -> Option<Box<dyn Connection>> {
@@ -322,11 +330,15 @@ struct Stream<'a, D: Database, P> {
     gathering: Option<BoxFuture<'static, ()>>,
     /// Since the preference was last reviewed.
     carried: Carried,
+    /// Since it last looked for a replica: for any reason but a delay, and at all.
     ticks: u32,
+    ticks_unasked: u32,
     silent_ticks: u32,
     /// It is zero once the replica has been heard.
     opening_ticks: u32,
     is_asked_to_go: bool,
+    /// As the replica last reported it.
+    delay: Duration,
     search: Option<BoxFuture<'a, Option<(NodeId, Pipe)>>>,
     /// Where it is going, once this replica has answered the rest.
     successor: Option<(NodeId, Pipe)>,
@@ -366,9 +378,11 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
             gathering: None,
             carried: Carried::default(),
             ticks: 0,
+            ticks_unasked: 0,
             silent_ticks: 0,
             opening_ticks,
             is_asked_to_go: false,
+            delay: Duration::ZERO,
             search: None,
             successor: None,
             parting_ticks: 0,
@@ -411,9 +425,8 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
                 self.uplink.confirmed.lock().latest = sent;
             }
             (self.silent_ticks, self.opening_ticks) = (0, 0);
-            if header.is_parting {
-                self.is_asked_to_go = true;
-            }
+            self.is_asked_to_go |= header.is_parting;
+            self.delay = Duration::from_millis(header.delay_millis.into());
         }
         context.waker().wake_by_ref();
         Ok(())
@@ -473,6 +486,7 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
         self.beats.push_back((self.header.beat, uplink.host().now()));
         self.owes_header = true;
         (self.ticks, self.silent_ticks) = (self.ticks + 1, self.silent_ticks.saturating_add(1));
+        self.ticks_unasked = self.ticks_unasked.saturating_add(1);
         self.parting_ticks += u32::from(self.successor.is_some());
         if self.silent_ticks > 1 && self.replica != uplink.node() {
             uplink.peers.probe(self.replica);
@@ -482,13 +496,19 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
             return;
         }
         let is_unwanted = std::mem::take(&mut self.is_asked_to_go);
-        let (will_do, is_returning): (fn(Offer) -> bool, _) = match self.is_lost() {
-            true => (|_| true, false),
-            false if is_unwanted => (|offer| offer == Offer::BEST, false),
-            false if self.ticks >= TICKS_TO_RETURN => (|offer| offer == Offer::BEST, true),
+        let is_slow = self.delay >= SLOW && self.ticks_unasked >= TICKS_TO_LEAVE_SLOW;
+        let (will_do, motive): (fn(Offer) -> bool, _) = match self.is_lost() {
+            true => (|_| true, Motive::Need),
+            false if is_unwanted => (|offer| offer.can_resume && offer.has_room, Motive::Need),
+            false if self.ticks >= TICKS_TO_RETURN => (|it| it == Offer::BEST, Motive::Preference),
+            false if is_slow => (|offer| offer == Offer::BEST, Motive::Delay),
             false => return,
         };
-        self.ticks = 0;
+        self.ticks_unasked = 0;
+        if motive != Motive::Delay {
+            self.ticks = 0;
+        }
+        let is_returning = motive == Motive::Preference;
         let mut nodes = uplink.replicas_by_preference();
         if let Some(place) = nodes.iter().position(|&node| node == self.replica) {
             nodes.remove(place);
@@ -499,9 +519,10 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
             }
         }
         let wait = OFFER_WAIT * uplink.peers.slowdown();
+        let inquiry = uplink.inquiry(self.downstream, motive, self.delay);
         self.search = Some(match is_returning && self.replica == uplink.node() {
-            true => uplink.find_near(self.downstream, nodes, wait).boxed(),
-            false => uplink.find(self.downstream, nodes, wait, will_do).boxed(),
+            true => uplink.find_near(inquiry, nodes, wait).boxed(),
+            false => uplink.find(inquiry, nodes, wait, will_do).boxed(),
         });
     }
 

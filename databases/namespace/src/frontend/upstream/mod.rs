@@ -85,8 +85,15 @@ pub(super) struct Stream {
     outbox: Arc<Outbox>,
     /// The batches of this turn that have queued records.
     arrived: Vec<Bytes>,
-    /// What is left of earlier ones, oldest first, each behind its barrier if that has yet to pass.
-    queue: VecDeque<(Option<BoxFuture<'static, ()>>, Bytes)>,
+    /// What is left of earlier ones, oldest first.
+    queue: VecDeque<Queued>,
+}
+
+struct Queued {
+    since: Instant,
+    /// If that has yet to pass.
+    barrier: Option<BoxFuture<'static, ()>>,
+    batch: Bytes,
 }
 
 impl Responder for Stream {
@@ -134,17 +141,19 @@ impl Responder for Stream {
         if !self.arrived.is_empty() {
             let mut barrier = self.frontend.backend.pinned.barrier().map(FutureExt::boxed);
             barrier.take_if(|barrier| barrier.poll_unpin(context).is_ready());
-            self.queue.extend(self.arrived.drain(..).map(|batch| (barrier.take(), batch)));
+            let since = self.frontend.host().now();
+            let queued = |batch| Queued { since, barrier: barrier.take(), batch };
+            self.queue.extend(self.arrived.drain(..).map(queued));
         }
         let mut allowance = CALLS_PER_TURN_MAX;
-        while let Some((barrier, _)) = self.queue.front_mut()
+        while let Some(Queued { barrier, .. }) = self.queue.front_mut()
             && barrier.as_mut().is_none_or(|barrier| barrier.poll_unpin(context).is_ready())
-            && let Some((_, mut batch)) = self.queue.pop_front()
+            && let Some(Queued { since, mut batch, .. }) = self.queue.pop_front()
         {
             let served = self.serve_queued(&batch, &mut allowance)?;
             batch.advance(served);
             if !batch.is_empty() {
-                self.queue.push_front((None, batch));
+                self.queue.push_front(Queued { since, barrier: None, batch });
                 context.waker().wake_by_ref();
                 break;
             }
@@ -162,6 +171,10 @@ impl Responder for Stream {
             && contents.batch.is_empty()
             && contents.delegates.is_empty()
             && contents.questions.is_empty()
+    }
+
+    fn queued_since(&self) -> Option<Instant> {
+        self.queue.front().map(|it| it.since)
     }
 }
 

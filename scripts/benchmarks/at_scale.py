@@ -5,6 +5,8 @@ Packets and connections are the whole machine's, so run these in a network names
 
 import json
 import os
+import random
+import re
 import signal
 import subprocess
 import sys
@@ -16,7 +18,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from .by_referee import REFEREE, latencies
-from .machine import STRATUM, Cluster, Json, Meter, cluster
+from .machine import STRATUM, Cluster, Json, Meter, cluster, get
 
 TABLE = {"table_get": 78, "table_scan": 1, "table_put": 9, "table_cas": 0.5, "table_add": 0.3, "table_txn": 0.3}
 NAMES = {"ns_get": 9, "ns_children": 0.9, "ns_set": 0.8, "ns_ephemeral": 0.15, "ns_lock": 0.05}
@@ -27,6 +29,7 @@ STEADY_SECONDS, FAULT_SECONDS = 8, 22
 # Into a phase.
 STRIKE_AT, RETURN_AT = 3, 11
 HEALING_SECONDS_MAX = 60
+STARVING_PERIOD = 0.05
 # Unused connections close within this.
 SETTLING_SECONDS = 16
 # For one referee, so that it needs no more than 20,000 open files.
@@ -73,6 +76,7 @@ def show(phase: Json) -> None:
     stall = max(phase["longest_read_stall_ms"], phase["longest_write_stall_ms"])
     late = ", generator late" if phase["generator"]["bound"] else ""
     print(f"  done {phase['achieved_rate']:.0f}/s, {latencies(phase)}, failed {failures(phase)}, stall {stall:.0f} ms{late}")
+    print("  reads' p99 by second:", *(f"{it['reads']['p99_ms']:.0f}" for it in phase["timeline"]))
     if failures(phase):
         print("  failed by second:", *map(failures, phase["timeline"]), phase["errors"])
 
@@ -114,6 +118,24 @@ def strike(nodes: Cluster, running: Load, victims: Sequence[Json], number: signa
     meter = Meter(nodes.nodes)
     state = "healthy" if nodes.await_healthy(HEALING_SECONDS_MAX) else "NOT healthy"
     print(f"  {state} {time.monotonic() - began:.1f} s after their start: {meter.read()}")
+
+
+def starve(nodes: Cluster, running: Load, replicas: Sequence[Json], leader: str, share: float) -> None:
+    """The follower with the most gateways runs for only that share of the time, as under a hypervisor. Prints each replica's gateways."""
+    def gateways() -> list[int]:
+        samples = (re.findall(r'^stratum_gateway_streams\{.*"namespace".* (\d+)$', get(node, "/metrics"), re.MULTILINE) for node in replicas)
+        return [sum(map(int, it)) for it in samples]
+
+    running.sleep_until(STRIKE_AT)
+    before, opened = gateways(), nodes.counter("stratum_gateway_streams_opened")
+    victim = max((it for it in replicas if it["id"] != leader), key=lambda it: before[replicas.index(it)])
+    while time.monotonic() < running.began + FAULT_SECONDS - STRIKE_AT:
+        period = random.uniform(0, 2 * STARVING_PERIOD)
+        for number, part in ((signal.SIGSTOP, 1 - share), (signal.SIGCONT, share)):
+            nodes.send(number, [victim])
+            time.sleep(period * part)
+    moves = nodes.counter("stratum_gateway_streams_opened") - opened
+    print(f"  {victim['id']} was starved. Gateways by replica: {before}, then {gateways()}, after {moves:.0f} moves")
 
 
 def victims_of(fault: str, nodes: Cluster) -> list[Json]:
@@ -160,9 +182,9 @@ def fleet(size: str = "100", *steps: str, shards: str = "") -> None:
             drop_tables(nodes)
 
 
-def sessions(count: str = "10000", rate: str = "20000", fault: str = "", others: str = "0") -> None:
-    """The namespace, at one write in ten. Sessions call its replicas, or so many gateways. A fault (zone, freeze) strikes two replicas. Each referee prints its share."""
-    if fault not in ("", "zone", "freeze"):
+def sessions(count: str = "10000", rate: str = "20000", fault: str = "", others: str = "0", cpu: str = "0.2") -> None:
+    """The namespace, at one write in ten. Sessions call its replicas, or so many gateways. A fault (zone, freeze) strikes two replicas, or (starve) leaves one that share of its CPU. Each referee prints its share."""
+    if fault not in ("", "zone", "freeze", "starve"):
         sys.exit(sessions.__doc__)
     referees = -(-int(count) // SESSIONS_MAX)
     workload = {"namespace": {"sessions": int(count) // referees, "nodes": 20_000 // referees, "value_bytes": [[1, 100]]}}
@@ -183,7 +205,9 @@ def sessions(count: str = "10000", rate: str = "20000", fault: str = "", others:
             with load(nodes, called, workload, seconds=seconds, rate=int(rate) // referees, mix=mix):
                 os.sched_setaffinity(0, servers_cores)
                 all_loading.wait(seconds)
-                if number == 0 and fault:
+                if number == 0 and fault == "starve":
+                    starve(nodes, Load(), replicas, home["sequencer"], float(cpu))
+                elif number == 0 and fault:
                     strike(nodes, Load(), victims, FAULTS[fault])
                 elif number == 0:
                     measure(nodes, Load())

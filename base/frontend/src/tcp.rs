@@ -18,6 +18,11 @@ use crate::{FramedSocket, until_evicted};
 
 /// A storm of connections leaves other tasks a turn after this many.
 const ACCEPTS_PER_TURN: u64 = 16;
+/// That turn lasts until the threads run dry, or this long. So clients that are already connected find only a
+/// few newcomers ahead of them, and the first newcomers do not wait for the last.
+const DRY_WAIT_MAX: Duration = Duration::from_millis(3);
+/// After a storm has lasted this long, it is more urgent to hear everyone.
+const PACED_TIME_MAX: Duration = Duration::from_millis(250);
 /// Callers that wait to be accepted for this long, without a break, are a backlog.
 const ACCEPT_WAIT_MAX: Duration = Duration::from_millis(50);
 
@@ -202,7 +207,14 @@ pub async fn serve_tcp(
             connections.strangers.insert(number, host.spawn(attending));
         }
         if number.is_multiple_of(ACCEPTS_PER_TURN) {
+            let paused = host.now();
             stratum_host::yield_now().await;
+            while paused - waiting_since < PACED_TIME_MAX
+                && host.now() - paused < DRY_WAIT_MAX
+                && host.have_clients_work()
+            {
+                stratum_host::yield_now().await;
+            }
             if host.now() - waiting_since > ACCEPT_WAIT_MAX {
                 protocol.note_backlog();
             }

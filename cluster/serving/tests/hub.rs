@@ -218,7 +218,8 @@ fn no_notice_from_after_a_lapse_can_be_taken_before_the_fan_out_has_ended() {
     run(0, async |_, hub| {
         let [quick, _full] = [usize::MAX, 0].map(|it| subscriber(&hub, &Account::UNLIMITED, it));
         let _greedy = many_ranges(&hub, 30_000, 30_000);
-        AT_OVERFLOW.set(Box::new(move || assert_eq!(quick.take_one(|_| true, |_| true), Ok(None))));
+        AT_OVERFLOW
+            .set(Box::new(move || assert_eq!(quick.take_one(|_, _| true, |_| true), Ok(None))));
         add(&hub, 3, 1).await;
         hub.with(|_, _| ());
         AT_OVERFLOW.set(Box::new(|| ()));

@@ -151,6 +151,8 @@ features! {
         ImportNamesSessionOwners,
         /// The namespace records each persistent watch, and the last deletion of its node.
         PersistentWatchesAreRecorded,
+        /// A long multi notes a node's new slot among its siblings in a row of its own.
+        MovedSlotsAreSetApart,
         /// An emptied container stays for most of a minute.
         ContainersLastAMinute,
         /// The namespace stores only a hash of a new session's password.

@@ -144,7 +144,7 @@ impl<P: Protocol> Mailbox<P> {
     /// `lets_finish` the notices before it.
     pub fn take_one(
         &self,
-        is_due: impl Fn(&P::Notice) -> bool,
+        is_due: impl Fn(Label, &P::Notice) -> bool,
         lets_finish: impl Fn(P::Lapse) -> bool,
     ) -> Result<Option<Labelled<P>>, P::Lapse> {
         let mail = &mut *self.mail.lock();
@@ -154,6 +154,15 @@ impl<P: Protocol> Mailbox<P> {
         let taken = mail.next_if(is_due);
         mail.charge.set(mail.cost / CHARGE_STEP_BYTES * CHARGE_STEP_BYTES);
         Ok(taken)
+    }
+
+    /// The oldest notice that `is_wanted`. It stays here.
+    pub fn find(&self, is_wanted: impl Fn(Label, &P::Notice) -> bool) -> Option<P::Notice> {
+        let mail = self.mail.lock();
+        let firsts = mail.lists.iter().filter_map(|Bookmark { label, index, list, .. }| {
+            list.notices[*index..].iter().find(|(_, notice)| is_wanted(*label, notice))
+        });
+        firsts.min_by_key(|(number, _)| *number).map(|(_, notice)| notice.clone())
     }
 
     /// The number of the last notice that was taken. A hub numbers them from one, as it publishes them.
@@ -233,9 +242,13 @@ impl<P: Protocol> Mail<P> {
         self.lapse.map(|(lapse, _)| lapse)
     }
 
-    fn next_if(&mut self, is_due: impl Fn(&P::Notice) -> bool) -> Option<(Label, P::Notice)> {
+    fn next_if(
+        &mut self,
+        is_due: impl Fn(Label, &P::Notice) -> bool,
+    ) -> Option<(Label, P::Notice)> {
         let last = self.lapse.map_or(u64::MAX, |(_, last)| last);
-        let is_due = |it: &Bookmark<P>| it.number <= last && is_due(&it.list.notices[it.index].1);
+        let is_due =
+            |it: &Bookmark<P>| it.number <= last && is_due(it.label, &it.list.notices[it.index].1);
         loop {
             let mut bookmark = self.lists.peek_mut().filter(|it| is_due(it))?;
             let (label, (number, notice)) =
@@ -262,6 +275,6 @@ impl<P: Protocol> Iterator for Mail<P> {
     type Item = (Label, P::Notice);
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.next_if(|_| true)
+        self.next_if(|_, _| true)
     }
 }

@@ -14,6 +14,9 @@ use super::upstream::Channel;
 use crate::Namespace;
 use crate::model::Zxid;
 
+/// Asks for all the notices that can be told so far.
+pub(super) const LATEST: Zxid = Zxid(i64::MAX);
+
 /// A write's number in its connection, and what came of it.
 pub(super) type Outcome = (u64, Result<Answer<Namespace>, Failure>);
 type Outcomes = SmallVec<[Outcome; 1]>;
@@ -65,7 +68,10 @@ impl Mailbox {
         zxid: Zxid,
         is_closing: bool,
     ) -> Result<Option<(hub::Label, Posted)>, Hangup> {
-        self.notices.take_one(|it| it.notice.zxid <= zxid, |why| lets_finish(why, is_closing))
+        let is_due = |label, it: &Posted| {
+            it.notice.zxid <= zxid && !(zxid == LATEST && it.is_awaited_by(label))
+        };
+        self.notices.take_one(is_due, |why| lets_finish(why, is_closing))
     }
 }
 

@@ -118,6 +118,7 @@ pub async fn serve(
     let _keeping_up = host.spawn(async move {
         futures::join!(
             same.hub.keep_notifying(same.host()),
+            same.hub.keep_reading_ancestors(same.host()),
             same.keep_checking_isolation(),
             same.wake_all_when_leaving(),
             same.keep_spreading_sessions(),

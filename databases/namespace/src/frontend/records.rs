@@ -53,6 +53,8 @@ pub(super) mod down {
     /// What later notices of the batch [refer to](crate::frontend::hub::NoticeWriter).
     pub const ACL: u8 = 10;
     pub const ANCESTOR: u8 = 11;
+    /// The restrictions of the stream's oldest notice that came without them.
+    pub const RESTRICTIONS: u8 = 12;
 }
 
 pub(super) fn put(batch: &mut Vec<u8>, kind: u8, channel: u64, body: &impl Serialize) {

@@ -10,7 +10,8 @@ pub mod reply;
 mod request;
 
 pub use request::{
-    AddMode, Kind, Query, Request, SetWatches, Shape, Tagged, WatchKind, WatchRequest, looked_up,
+    AddMode, Kind, Query, Request, SetWatches, Shape, Tagged, WatchKind, WatchRequest, is_close,
+    looked_up,
 };
 
 /// ZooKeeper's default `jute.maxbuffer`.

@@ -203,6 +203,10 @@ impl Kind {
     }
 }
 
+pub fn is_close(frame: &[u8]) -> bool {
+    matches!(Input(frame).read::<(i32, i32)>(), Ok((_, CLOSE_SESSION)))
+}
+
 /// The path that a [lookup](Kind::Lookup) names, unchecked, if it is worth reading ahead for.
 pub fn looked_up(frame: &[u8]) -> Option<&[u8]> {
     let mut body = Input(frame.get(size_of::<(i32, i32)>()..)?);

@@ -2,14 +2,17 @@
 //!
 //! A parent of n children uses slots 0 to n − 1, and the last child moves into any slot that is
 //! freed. So a listing never steps over deleted keys, however many locks came and went before.
+//!
+//! A node's row names its slot, so a move rewrites that row with its data. That is too many bytes for a long
+//! multi, which notes the new slot in a row of its own instead. That lasts until the node next moves, or goes.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use stratum_stack::{Direction, Fault, Read, ReadAhead, Txn, View};
+use stratum_stack::{Direction, Fault, Feature, Read, ReadAhead, Txn, View};
 
-use super::{Key, Node, damaged, key, range_of_key, text};
+use super::{Key, Node, Totals, damaged, key, range_of_key, text};
 use crate::model::path;
 
 /// Single rows come from the cache, and a range must open every file.
@@ -31,23 +34,42 @@ pub fn add(txn: &mut Txn, parent_path: &str, parent: &mut Node, name: &str, chil
 /// The parent must be saved afterwards.
 pub fn remove(
     txn: &mut Txn,
-    parent_path: &str,
-    parent: &mut Node,
-    child: &Node,
+    totals: &mut Totals,
+    (parent_path, parent): (&str, &mut Node),
+    (child_path, child): (&str, &Node),
 ) -> Result<(), Fault> {
+    let freed = take_slot_apart(txn, totals, child_path)?.unwrap_or(child.slot);
     parent.children =
         parent.children.checked_sub(1).ok_or_else(|| damaged("a child is unlisted"))?;
     let last = slot_key(parent_path, parent.children);
-    if child.slot != parent.children {
+    if freed != parent.children {
         let name = txn.get(&last)?.ok_or_else(empty_slot)?;
         let moved_path = path::join(parent_path, &text(name.clone())?);
-        let mut moved = Node::load_known(txn, &moved_path)?;
-        moved.slot = child.slot;
-        moved.save(txn, &moved_path);
-        txn.put(&slot_key(parent_path, child.slot), name);
+        take_slot_apart(txn, totals, &moved_path)?;
+        if txn.has(Feature::MovedSlotsAreSetApart) && txn.is_step_over() {
+            txn.put_value(&slot_apart_key(&moved_path), &freed);
+            totals.slots_apart += 1;
+        } else {
+            let mut moved = Node::load_known(txn, &moved_path)?;
+            moved.slot = freed;
+            moved.save(txn, &moved_path);
+        }
+        txn.put(&slot_key(parent_path, freed), name);
     }
     txn.delete(&last);
     Ok(())
+}
+
+fn take_slot_apart(txn: &mut Txn, totals: &mut Totals, path: &str) -> Result<Option<u32>, Fault> {
+    if totals.slots_apart == 0 {
+        return Ok(None);
+    }
+    let slot = txn.get_value(&slot_apart_key(path))?;
+    if slot.is_some() {
+        txn.delete(&slot_apart_key(path));
+        totals.slots_apart -= 1;
+    }
+    Ok(slot)
 }
 
 /// For when all of the parent's later children go too, and it is then replaced.
@@ -138,6 +160,10 @@ pub fn count_descendants(store: &impl Read, path: &str, node: &Node) -> Result<u
 
 fn empty_slot() -> Fault {
     damaged("a child's slot is empty")
+}
+
+fn slot_apart_key(path: &str) -> Key {
+    key(&[b"m", path.as_bytes()])
 }
 
 fn slot_key(parent: &str, slot: u32) -> Key {

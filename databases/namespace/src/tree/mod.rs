@@ -5,6 +5,7 @@
 //! | `n` path             | a [`Node`], and its data if that is small         |
 //! | `d` path             | its data, if that is large                        |
 //! | `c` path `\0` slot   | the name of one child                             |
+//! | `m` path             | its slot, if a long multi has moved it            |
 //! | `s` session          | a [`Session`]                                     |
 //! | `e` session path     | nothing: the session owns that ephemeral node     |
 //! | `x` session          | it has ended, and owns nodes from this path on    |
@@ -83,6 +84,8 @@ pub struct Totals {
     pub has_ending_sessions: bool,
     /// How many persistent watches are recorded.
     pub watches: u64,
+    /// How many nodes have their slots in rows of their own.
+    pub slots_apart: u64,
 }
 
 impl Totals {

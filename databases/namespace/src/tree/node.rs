@@ -39,7 +39,7 @@ pub struct Node {
     pub created: (Zxid, WallTime),
     pub modified: (Zxid, WallTime),
     pub version: i32,
-    /// Its place among its parent's children.
+    /// Its place among its parent's children, unless that has [a row of its own](super::children).
     pub(super) slot: u32,
     pub(super) children: u32,
     /// How many children were ever made. It numbers sequential nodes, and wraps.

@@ -201,7 +201,6 @@ fn a_long_multi_keeps_the_data_of_the_parent() {
 }
 
 #[test]
-#[should_panic = "it was refused"] // known issue
 fn the_longest_multi_may_delete_nodes_of_two_kilobytes() {
     simulate(async |cluster| {
         let (mut client, data) = (cluster.client(1).await, "x".repeat(2000));
@@ -214,6 +213,27 @@ fn the_longest_multi_may_delete_nodes_of_two_kilobytes() {
         let order = [0].into_iter().chain((1..18_000).rev());
         client.ok(multi(MULTI, order.map(|n| delete(&format!("/{n}"))))).await;
         assert_eq!(client.ask(exists("/0")).await, refused(Code::NoNode), "it was refused");
+    });
+}
+
+#[test]
+fn the_nodes_that_a_long_multi_has_moved_are_listed_and_deleted_like_any_others() {
+    simulate(async |cluster| {
+        let (mut client, path) = (cluster.client(1).await, |n: i32| format!("/e/{n}"));
+        client.ok(create("/e", PERSISTENT)).await;
+        client.ok(multi(MULTI, (0..12_000).map(|n| create(&path(n), PERSISTENT)))).await;
+        let mut left = Vec::from_iter(0..12_000);
+        cluster.sim.shuffle(&mut left);
+        for (count, multis) in [(5000, 1), (500, 4), (4000, 1), (500, 2)] {
+            for _ in 0..multis {
+                client.ok(multi(MULTI, left.drain(..count).map(|n| delete(&path(n))))).await;
+            }
+            let mut listed = client.ok(call(GET_CHILDREN, ("/e", false))).await.names;
+            let mut expected = Vec::from_iter(left.iter().map(i32::to_string));
+            listed.sort();
+            expected.sort();
+            assert_eq!(listed, expected);
+        }
     });
 }
 

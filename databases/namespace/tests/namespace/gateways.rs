@@ -7,6 +7,7 @@ use std::time::Duration;
 use stratum_namespace::model::acl::{Grant, permission};
 use stratum_namespace::model::{Change, Code};
 use stratum_namespace::protocol::opcode::*;
+use stratum_store::MemoryStore;
 use stratum_types::NodeId;
 
 use crate::support::calls::*;
@@ -14,6 +15,7 @@ use crate::support::client::{Client, Message, Session, event, refused, say};
 use crate::support::cluster::{Cluster, Route, address, simulate_only};
 
 const MOMENT: Duration = Duration::from_millis(50);
+const PARTED: &str = "serving.stream_parted";
 
 fn simulate(test: impl AsyncFn(&Cluster, Client, Client)) {
     simulate_only(Route::ByGateway, async |cluster| {
@@ -462,5 +464,110 @@ fn one_clients_pipelines_share_a_window_and_all_are_answered() {
                 client.reply().await.unwrap().unwrap();
             }
         }
+    });
+}
+
+/// Writes and reads for so many seconds, on one connection. Returns the longest wait in the last.
+async fn keep_calling(cluster: &Cluster, client: &mut Client, seconds: u64) -> Duration {
+    let (mut version, mut longest) = (client.ok(get("/")).await.version(), Duration::ZERO);
+    let end = cluster.sim.elapsed() + Duration::from_secs(seconds);
+    while let began = cluster.sim.elapsed()
+        && began < end
+    {
+        version += 1;
+        assert_eq!(client.ok(set("/", "")).await.version(), version);
+        assert_eq!(client.ok(get("/")).await.version(), version);
+        if end - began <= Duration::from_secs(1) {
+            longest = longest.max(cluster.sim.elapsed() - began);
+        }
+        cluster.sim.sleep(MOMENT).await;
+    }
+    longest
+}
+
+#[test]
+fn a_gateway_leaves_a_replica_that_is_starved_and_comes_back_only_after_a_minute() {
+    simulate(async |cluster, mut client, _| {
+        client.ok(get_and_watch("/zookeeper")).await;
+        let (machine, moves) = (cluster.shard.machine(2), || cluster.sim.marked(PARTED));
+        let starving = async {
+            loop {
+                machine.pause();
+                cluster.sim.sleep(Duration::from_millis(70)).await;
+                machine.resume();
+                cluster.sim.sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let longest = tokio::select! {
+            biased;
+            longest = keep_calling(cluster, &mut client, 5) => longest,
+            never = starving => never,
+        };
+        assert!(longest < MOMENT, "calls still took {longest:?}");
+        machine.resume();
+        keep_calling(cluster, &mut client, 50).await;
+        assert_eq!((moves(), count(cluster, &address(2), "zk_watch_count").await), (1, 0));
+        keep_calling(cluster, &mut client, 25).await;
+        assert_eq!((moves(), count(cluster, &address(2), "zk_watch_count").await), (2, 1));
+    });
+}
+
+#[test]
+fn a_slow_replica_leaves_its_backlog_to_the_next_and_no_write_is_in_doubt() {
+    const WRITES: i32 = 400;
+    simulate(async |cluster, mut client, _| {
+        ["n1", "n3"].iter().for_each(|to| cluster.sim.delay("n2", to, 6 * MOMENT));
+        for _ in 0..WRITES {
+            client.send([set("/", ""), get("/")]).await;
+            cluster.sim.sleep(MOMENT / 5).await;
+        }
+        for version in (1..=WRITES).flat_map(|it| [it, it]) {
+            assert_eq!(client.reply().await.expect("it is connected").unwrap().version(), version);
+        }
+        cluster.assert_ran("serving.stream_wound_down");
+    });
+}
+
+#[test]
+fn a_gateway_stays_while_every_replica_is_slow() {
+    simulate(async |cluster, mut client, _| {
+        for (from, to) in [("n1", "n2"), ("n2", "n3"), ("n3", "n1")] {
+            cluster.sim.delay(from, to, MOMENT);
+        }
+        assert!(keep_calling(cluster, &mut client, 30).await > MOMENT);
+        assert_eq!(cluster.sim.marked(PARTED), 0);
+    });
+}
+
+#[test]
+fn a_recursive_watch_waits_for_cold_ancestors_and_is_told_just_what_it_may_be_in_order() {
+    simulate(async |cluster, mut client, mut writer| {
+        watch_above_a_shut_node(&mut client, &mut writer).await;
+        writer.ok(create("/top", PERSISTENT)).await;
+        client.take_events().await;
+        let store: &dyn std::any::Any = cluster.shard.store(2);
+        store.downcast_ref::<MemoryStore>().unwrap().make_cold();
+        let unlistable = vec![Grant::to_anyone(permission::ALL & !permission::READ)];
+        for round in 0..20 {
+            let [hidden, shown] = ["hidden", "shown"].map(|it| format!("/top/{it}{round}"));
+            let changes = [
+                set("/shut/inner/x", ""),
+                call(SET_ACL, ("/top", unlistable.clone(), ANY_VERSION)),
+                create(&hidden, PERSISTENT),
+                call(SET_ACL, ("/top", open_acl(), ANY_VERSION)),
+                create(&shown, PERSISTENT),
+            ];
+            client.send(changes).await;
+            for _ in 0..5 {
+                client.reply().await.unwrap().unwrap();
+            }
+            assert_eq!(std::mem::take(&mut client.events), [event(Change::Created, &shown)]);
+            writer.ok(delete(&shown)).await;
+            let heard = client.next().await;
+            assert!(
+                matches!(heard, Some(Message::Event(it)) if it == event(Change::Deleted, &shown))
+            );
+        }
+        cluster.assert_ran("namespace.reply_waited_for_ancestors");
     });
 }

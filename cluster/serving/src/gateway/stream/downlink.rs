@@ -18,7 +18,7 @@ use stratum_types::LogId;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc;
 
-use super::delay::{Delay, Motive, SAMPLE_INTERVAL, SAMPLE_WAIT_MAX};
+use super::delay::{Delay, Motive, SAMPLE_INTERVAL, SAMPLE_WAIT_MAX, SLOW};
 use super::offers::{Inquiry, Offer, Rate};
 use super::own_replica::Echo;
 use super::pipe::{Broken, Header, Pipe, records};
@@ -31,6 +31,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(30);
 const FRAMES_PER_TURN_MAX: usize = 64;
 /// Renewals that have not counted for this long are a reason to look for a better replica.
 const UNCONFIRMED_MAX: Duration = Duration::from_millis(1000);
+/// A slow replica still works off so much for a gateway that is parting.
+const BACKLOG_FINISHED_MAX: Duration = Duration::from_millis(100);
 const BEATS_KEPT_MAX: usize = 1024;
 
 /// What a protocol does at a replica for the gateways.
@@ -60,6 +62,10 @@ pub trait Responder: Send + 'static {
 
     /// Whether all that it has taken has its answer, in a batch that has been sealed.
     fn is_settled(&self) -> bool;
+
+    /// The gateway is parting, and sends again whatever gets no answer. So only the calls that it could not
+    /// repeat need be finished.
+    fn wind_down(&mut self) {}
 
     /// When the oldest call came that waits in a queue of its own.
     fn queued_since(&self) -> Option<Instant> {
@@ -254,7 +260,14 @@ impl<D: Database, U: Upstream> Downlink<'_, D, U> {
         self.told.is_parting = !all.is_fit() || all.rate.lock().should_shed(now);
         self.owes_header = true;
         let delay = &mut *all.delay.lock();
-        delay.note_queued(now - self.responder.queued_since().unwrap_or(now));
+        let queued = now - self.responder.queued_since().unwrap_or(now);
+        let backlog = queued.max(all.replica.replica().write_wait());
+        delay.note_queued(queued);
         self.told.delay_millis = delay.median().as_millis().try_into().unwrap_or(u16::MAX);
+        // The gateway would not wait for all of a backlog, and the writes then under way would be in doubt.
+        if self.heard.is_parting && delay.median() >= SLOW && backlog >= BACKLOG_FINISHED_MAX {
+            all.host.mark("serving.stream_wound_down");
+            self.responder.wind_down();
+        }
     }
 }

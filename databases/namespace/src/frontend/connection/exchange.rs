@@ -11,12 +11,13 @@ use foldhash::HashSet;
 use super::{Connection, Serve};
 use crate::frontend::hangup::Hangup;
 use crate::frontend::hub::{Clients, Mode, Posted, Restrictions};
+use crate::frontend::mailbox::LATEST;
 use crate::frontend::missed::Missed;
 use crate::machine::Notice;
 use crate::model::acl::permission::READ;
 use crate::model::{Code, Zxid, path};
 use crate::protocol::jute::Encode;
-use crate::protocol::{Kind, reply};
+use crate::protocol::{Kind, is_close, reply};
 
 /// With this much waiting, the socket is left unread, and TCP slows the client down.
 const BACKLOG_MAX: u64 = 1024;
@@ -24,8 +25,6 @@ const BACKLOG_BYTES_MAX: usize = 1 << 20;
 
 /// A connection that has more to do leaves the thread to others after this long.
 const TURN_TIME: Duration = Duration::from_micros(200);
-
-const LATEST: Zxid = Zxid(i64::MAX);
 
 pub(super) fn if_ready<T>(poll: Poll<T>) -> Option<T> {
     if let Poll::Ready(result) = poll { Some(result) } else { None }
@@ -143,7 +142,11 @@ impl<B: Serve> Connection<'_, B> {
                 B::hear_ping(self);
                 continue;
             }
+            let is_close = is_close(frame);
             self.received += 1;
+            if is_close {
+                B::hear_close(self);
+            }
             B::note_request(self, kind);
             traffic.outstanding.inc();
             self.take_ticket();
@@ -251,7 +254,8 @@ impl<B: Serve> Connection<'_, B> {
     /// Whether the client could have found the node by listing, from a recursive watch of its own. The
     /// notice may have waited, so this goes by the watches that it had at the change, as by the ACLs.
     fn could_list(&self, Posted { notice, restrictions }: &Posted) -> Result<bool, Hangup> {
-        if let Restrictions::Unknown = restrictions {
+        let restrictions = restrictions.so_far();
+        if let Restrictions::Unknown | Restrictions::Late(_) = restrictions {
             // It connects again, and its watches are then compared with the tree.
             return Err(Hangup::Gap);
         }

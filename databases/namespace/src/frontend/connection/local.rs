@@ -95,6 +95,10 @@ impl Serve for Local {
         this.pong();
     }
 
+    fn hear_close(this: &mut Connection) {
+        this.calls.writes.has_close_behind = true;
+    }
+
     fn note_request(this: &mut Connection, kind: Kind) {
         if this.is_delegate() {
             this.calls.barriers.pass_until(this.received);
@@ -109,6 +113,10 @@ impl Serve for Local {
 
     fn advance(this: &mut Connection, context: &mut Context) -> Result<bool, Hangup> {
         this.retry_writes_when_due(context)?;
+        this.renew_while_close_waits(context);
+        if this.mailbox.channel.as_ref().is_some_and(|it| it.is_winding_down()) {
+            this.calls.writes.withdraw();
+        }
         let is_release_due = this.is_delegate() && this.poll_release(context);
         Ok(this.calls.barriers.advance(&this.calls.pinned, context) || is_release_due)
     }

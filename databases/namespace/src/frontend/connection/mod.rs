@@ -89,6 +89,9 @@ pub(super) trait Serve: Sized + Send + Sync + 'static {
 
     fn hear_ping(this: &mut Connection<Self>);
 
+    /// The client has asked to end its session, and may send nothing more.
+    fn hear_close(_: &mut Connection<Self>) {}
+
     fn note_request(_: &mut Connection<Self>, _: Kind) {}
 
     fn note_reply(_: &mut Self::Calls, _: Zxid) {}

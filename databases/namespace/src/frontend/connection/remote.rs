@@ -19,9 +19,11 @@ use super::{Connection, Deferred, ITEM_BYTES, Serve};
 use crate::frontend::WHOLE;
 use crate::frontend::gateway::{Inbox, Remote, Window};
 use crate::frontend::hangup::Hangup;
+use crate::frontend::hub::{Posted, Restrictions};
 use crate::frontend::isolation_check::patience;
 use crate::frontend::missed::Missed;
 use crate::frontend::records::{Call, Caller, Renewal, put, up};
+use crate::model::Zxid;
 use crate::protocol::reply::Told;
 use crate::protocol::{Kind, Request, Tagged, WatchRequest};
 
@@ -61,6 +63,8 @@ pub(in crate::frontend) struct RemoteCalls {
     /// What the watches that are being restored have missed.
     missed: Vec<Missed>,
     missed_bytes: usize,
+    /// The oldest notice whose restrictions it waits for. No reply that may show its change is passed on.
+    awaited: Option<Box<Posted>>,
     /// Pings are answered once a replica has their renewal, so none is lost with the gateway.
     pings_sent: usize,
     pings_unsent: usize,
@@ -111,6 +115,7 @@ impl RemoteCalls {
             credit,
             missed,
             missed_bytes,
+            awaited: None,
             pings_sent,
             pings_unsent,
             owes_renewal,
@@ -167,9 +172,13 @@ impl Serve for Remote {
         // First, so that the inbox has all that earlier streams have brought.
         let stream = this.frontend.backend.uplink.stream();
         let hangup = this.empty_inbox()?;
+        let held_from = this.await_restrictions();
         if this.answered + this.calls.replies_before_doubt(this.answered) >= this.calls.doubt_until
         {
-            this.pass_output_on()?;
+            this.pass_output_on(held_from)?;
+        }
+        if held_from.is_some() && !this.calls.output.is_empty() {
+            return Ok(());
         }
         hangup.map_or(Ok(()), Err)?;
         if stream != this.calls.stream { this.change_stream(stream) } else { Ok(()) }
@@ -354,9 +363,28 @@ impl Connection<'_, Remote> {
         Ok(hangup)
     }
 
-    fn pass_output_on(&mut self) -> Result<(), Hangup> {
+    /// The zxid of the first notice that cannot be told yet. The connection is woken when it can.
+    fn await_restrictions(&mut self) -> Option<Zxid> {
+        let (awaited, notices) = (&mut self.calls.awaited, &self.mailbox.notices);
+        if awaited.as_ref().is_none_or(|it| it.restrictions.awaited().is_none()) {
+            *awaited = notices.find(|label, it| it.is_awaited_by(label)).map(Box::new);
+            if let Restrictions::Late(unread) = &awaited.as_ref()?.restrictions {
+                unread.announce_to(notices);
+            }
+        }
+        awaited.as_ref().map(|it| it.notice.zxid)
+    }
+
+    fn pass_output_on(&mut self, held_from: Option<Zxid>) -> Result<(), Hangup> {
         let (mut output, mut passed) = (std::mem::take(&mut self.calls.output), 0);
         for told in Told::all(&output) {
+            // That is answered here, as of the latest notice.
+            let finds_watches = |it: &InFlight| it.purpose == Purpose::FindWatches;
+            let is_latest = self.calls.in_flight.front().is_some_and(finds_watches);
+            if held_from.is_some_and(|zxid| told.zxid >= zxid || is_latest) {
+                self.frontend.host().mark("namespace.reply_waited_for_ancestors");
+                break;
+            }
             passed += told.frame.len();
             // A client may give its request the number that notifications have.
             let sets_watches = |it: &&InFlight| it.purpose == Purpose::SetWatches;

@@ -21,6 +21,7 @@ use stratum_stack::{Answer, Caller, Failure, FailureKind, View};
 use super::growth::Growth;
 use super::{Connection, ITEM_BYTES};
 use crate::Namespace;
+use crate::frontend::backend::Backend;
 use crate::frontend::hangup::Hangup;
 use crate::machine::{Command, Deferral, Rejection, Reply, Step, TtlQuota};
 use crate::model::acl::Credentials;
@@ -29,6 +30,7 @@ use crate::protocol::{Request, Shape, Tagged, opcode, reply};
 use crate::tree::Session;
 
 const CLIENTS_TO_FILL_QUOTA: u64 = 4;
+const RENEWALS_PER_TIMEOUT: u32 = 8;
 
 const IN_FLIGHT_MAX: usize = 1024;
 const IN_FLIGHT_BYTES_MAX: usize = 2 << 20;
@@ -47,6 +49,8 @@ pub(super) struct Writes {
     /// What `first` was when they last were.
     last_retried: Option<u64>,
     growth: Growth,
+    pub has_close_behind: bool,
+    next_renewal: Option<BoxFuture<'static, ()>>,
 }
 
 struct Write {
@@ -67,6 +71,10 @@ impl Write {
 
     fn is_large(&self) -> bool {
         self.frame.len() > SMALL_BYTES_MAX
+    }
+
+    fn deferral(&self) -> Option<Deferral> {
+        Deferral::in_failure(self.outcome.as_ref()?.as_ref().err()?)
     }
 
     fn is_close(&self) -> bool {
@@ -90,6 +98,11 @@ impl Writes {
     /// For a delegate, whose client has had so many answered.
     pub fn go_on_from(&mut self, answered: u64) {
         (self.first, self.growth) = (answered, Growth::UNKNOWN);
+    }
+
+    /// Those that still wait for their turn then fail.
+    pub fn withdraw(&mut self) {
+        self.caller = Caller::default();
     }
 
     pub fn is_growth_limited(&self) -> bool {
@@ -247,8 +260,7 @@ impl Connection<'_> {
         } else if self.calls.writes.in_flight.iter().all(|write| write.outcome.is_some()) {
             self.frontend.host().mark("namespace.overloaded");
             let first = &self.calls.writes.in_flight[0];
-            let failure = first.outcome.as_ref().and_then(|outcome| outcome.as_ref().err());
-            self.calls.writes.pause = Some(match failure.and_then(Deferral::in_failure) {
+            self.calls.writes.pause = Some(match first.deferral() {
                 Some(Deferral(session)) => self.until_cleared(session).boxed(),
                 None if first.was_early => std::future::ready(Ok(())).boxed(),
                 None => self.calls.pinned.until_disks_may_have_room().map(Ok).boxed(),
@@ -265,6 +277,21 @@ impl Connection<'_> {
         let pinned = self.calls.pinned.clone();
         let cleared = move |view: &View| Ok((!Session::is_ending(view, session)?).then_some(()));
         async move { pinned.read_until(cleared).await }
+    }
+
+    /// A client need not ping after its close. In ZooKeeper its earlier writes precede any expiry, so its
+    /// session must outlast their wait for another's end. A wait for room on the disks may never end.
+    pub(super) fn renew_while_close_waits(&mut self, context: &mut Context) {
+        let (writes, frontend) = (&mut self.calls.writes, self.frontend);
+        if writes.has_close_behind && writes.in_flight.front().and_then(Write::deferral).is_some() {
+            while writes.next_renewal.as_mut().is_none_or(|it| it.poll_unpin(context).is_ready()) {
+                frontend
+                    .backend
+                    .keep_alive(self.epoch.session, self.socket.account().client_name());
+                let interval = frontend.settings.session_timeout_min / RENEWALS_PER_TIMEOUT;
+                writes.next_renewal = Some(frontend.host().sleep(interval));
+            }
+        }
     }
 
     pub(super) fn retry_writes_when_due(&mut self, context: &mut Context) -> Result<(), Hangup> {

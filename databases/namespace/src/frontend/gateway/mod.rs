@@ -7,7 +7,7 @@
 mod inbox;
 mod windows;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -32,7 +32,7 @@ use super::backend::{Backend, Condition, Freshness, Standing, mode_of};
 use super::claimant::Claimant;
 use super::connection::RemoteCalls;
 use super::hangup::Hangup;
-use super::hub::{Client, Hub, NoticeReader};
+use super::hub::{Client, Hub, NoticeReader, Restrictions, Unread};
 use super::mailbox::Mailbox;
 use super::records::{Payer, Question, Remark, Renewal, down, put, up};
 use crate::Namespace;
@@ -61,6 +61,8 @@ struct Channels {
     watches_acknowledged: u64,
     /// Through the topics that this stream's replica has yet to be told.
     walk: Option<Walk>,
+    /// Those that this stream has yet to bring, oldest first.
+    late_restrictions: VecDeque<Arc<Unread>>,
     /// A node that is stopping waits until then, for clients that are still reading their last answers.
     stays_until: Instant,
 }
@@ -249,6 +251,7 @@ impl Downstream for Frontend<Remote> {
         wire::encode_into(&opening, batch);
         channels.walk = (!opening.topics.is_empty()).then(Walk::default);
         (channels.watches_heard, channels.watches_acknowledged) = (0, 0);
+        channels.late_restrictions.drain(..).for_each(|it| it.resolve(Restrictions::Unknown));
     }
 
     /// The other connections may owe a renewal. They are woken as a crowd is, a few at a time.
@@ -312,7 +315,8 @@ impl Downstream for Frontend<Remote> {
 
 impl Frontend<Remote> {
     fn tell_hub(&self, batch: &[u8], channels: &mut Channels) -> Result<(), Broken> {
-        let (mut notices, mut reader) = (Vec::new(), NoticeReader::new());
+        let (mut notices, mut reader) =
+            (Vec::new(), NoticeReader::new(&mut channels.late_restrictions));
         for Record { kind, channel, body } in records(batch).filter(|it| it.kind > down::ANSWER) {
             if !matches!(kind, down::NOTICE | down::ACL | down::ANCESTOR) && !notices.is_empty() {
                 self.hub.hear_notices(notices.drain(..));
@@ -321,6 +325,7 @@ impl Frontend<Remote> {
                 down::NOTICE => notices.push(reader.notice(body)?),
                 down::ACL => reader.take_acl(body)?,
                 down::ANCESTOR => reader.take_ancestor(body)?,
+                down::RESTRICTIONS => reader.take_restrictions(body)?,
                 down::WATCHED => {
                     let inbox = channels.inboxes.get(&channel);
                     inbox.inspect(|it| it.arrivals.lock().has_new_watch = true);

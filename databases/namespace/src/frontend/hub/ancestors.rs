@@ -8,10 +8,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use stratum_stack::{Played, View};
+use stratum_stack::{BriefReader, Played, Slow, View};
 
 use super::clients::acl_bytes;
-use crate::machine::Event;
+use super::unread::{Reading, Step, Unread};
+use crate::machine::{Event, Notice};
 use crate::model::acl::{Acl, Credentials, permission::READ};
 use crate::model::{Change, path};
 use crate::tree::Node;
@@ -30,6 +31,8 @@ pub(in crate::frontend) enum Restrictions {
     Some(Arc<Restricted>),
     /// They could not be read, or were too much work.
     Unknown,
+    /// They are being read from the disk, or were when the notice was posted.
+    Late(Arc<Unread>),
 }
 
 pub(in crate::frontend) struct Restricted {
@@ -51,6 +54,15 @@ impl Restrictions {
         self.nearest().map_or(0, |it| it.bytes)
     }
 
+    /// They are [`Late`](Self::Late) only if they have yet to come.
+    pub fn so_far(&self) -> &Self {
+        if let Self::Late(unread) = self { unread.found().unwrap_or(self) } else { self }
+    }
+
+    pub fn awaited(&self) -> Option<&Arc<Unread>> {
+        if let Self::Late(unread) = self.so_far() { Some(unread) } else { None }
+    }
+
     /// Nearest first.
     pub fn iter(&self) -> impl Iterator<Item = &Restricted> {
         std::iter::successors(self.nearest(), |it| it.above.nearest())
@@ -69,20 +81,39 @@ pub(super) struct Ancestors<'a> {
     /// What holds for the children of each path.
     known: HashMap<&'a str, Restrictions>,
     work: usize,
+    may_wait_for_disk: bool,
+    /// It is empty until a row is cold.
+    later: Vec<Step>,
 }
 
 impl<'a> Ancestors<'a> {
-    pub fn before(played: &'a Played<Event>) -> Self {
-        Self::new(&played.view, played.events.iter().filter_map(ended_acl))
+    pub fn before(played: &'a Played<Event>, may_wait_for_disk: bool) -> Self {
+        Self::new(&played.view, played.events.iter().filter_map(ended_acl), may_wait_for_disk)
     }
 
     /// For any run of events that led to `view`, and `ended` these ACLs.
-    pub fn new(view: &'a View, ended: impl Iterator<Item = (&'a str, &'a Arc<Acl>)>) -> Self {
+    pub fn new(
+        view: &'a View,
+        ended: impl Iterator<Item = (&'a str, &'a Arc<Acl>)>,
+        may_wait_for_disk: bool,
+    ) -> Self {
         let mut ending = HashMap::<_, VecDeque<_>>::default();
         for (path, acl) in ended {
             ending.entry(path).or_default().push_back(acl);
         }
-        Self { view, ending, known: HashMap::default(), work: 0 }
+        Self {
+            view,
+            ending,
+            known: HashMap::default(),
+            work: 0,
+            may_wait_for_disk,
+            later: Vec::new(),
+        }
+    }
+
+    /// What is left to be [read aside](super::unread).
+    pub fn finish(self) -> Option<Reading> {
+        (!self.later.is_empty()).then(|| Reading { view: self.view.clone(), steps: self.later })
     }
 
     pub fn pass(&mut self, event: &'a Event) {
@@ -92,7 +123,10 @@ impl<'a> Ancestors<'a> {
     }
 
     pub fn end_acl(&mut self, path: &'a str, is_deletion: bool) {
-        self.ending.entry(path).or_default().pop_front();
+        let ended = self.ending.entry(path).or_default().pop_front();
+        if let Some(acl) = ended.filter(|_| !self.later.is_empty()) {
+            self.later.push(Step::EndAcl { path: path.into(), acl: acl.clone(), is_deletion });
+        }
         match is_deletion {
             // A node that is deleted has nothing below it.
             true => drop(self.known.remove(path)),
@@ -100,34 +134,54 @@ impl<'a> Ancestors<'a> {
         }
     }
 
-    pub fn of(&mut self, path: &'a str) -> Restrictions {
+    pub fn of(&mut self, notice: &'a Arc<Notice>) -> Restrictions {
+        let found = self.above(&notice.path);
+        let Restrictions::Late(_) = found else { return found };
+        let unread = Arc::<Unread>::default();
+        self.later.push(Step::LookUp(notice.clone(), unread.clone()));
+        Restrictions::Late(unread)
+    }
+
+    fn above(&mut self, path: &'a str) -> Restrictions {
         let above = || path::lineage(path).skip(1);
         let unknown = Vec::from_iter(above().take_while(|it| !self.known.contains_key(it)));
         let nearest_known = above().nth(unknown.len());
         let mut found = nearest_known.map_or(Restrictions::None, |it| self.known[it].clone());
         for ancestor in unknown.into_iter().rev() {
-            let Some(acl) = self.acl_of(ancestor) else { return Restrictions::Unknown };
-            if acl.check(&Credentials::default(), READ).is_err() {
-                found = found.and(ancestor.len(), acl);
+            if let Restrictions::Late(_) = found {
+                break;
+            }
+            match self.acl_of(ancestor) {
+                Ok(None) => return Restrictions::Unknown,
+                Ok(Some(acl)) if acl.check(&Credentials::default(), READ).is_ok() => {}
+                Ok(Some(acl)) => found = found.and(ancestor.len(), acl),
+                Err(Cold) => found = Restrictions::Late(Arc::default()),
             }
             self.known.insert(ancestor, found.clone());
         }
         found
     }
 
-    fn acl_of(&mut self, path: &str) -> Option<Arc<Acl>> {
+    fn acl_of(&mut self, path: &str) -> Result<Option<Arc<Acl>>, Cold> {
         self.work += LOOK_UP_WORK + path.len();
         if self.work > WORK_MAX {
-            return None;
+            return Ok(None);
         }
         if let Some(&acl) = self.ending.get(path).and_then(VecDeque::front) {
-            return Some(acl.clone());
+            return Ok(Some(acl.clone()));
         }
-        let acl = Node::load(self.view, path).ok()??.acl;
+        let load = |view: &View| Node::load(view, path);
+        let loaded = match BriefReader::new(self.view.clone()).read_at_once(load) {
+            Err(Slow::Cold) if !self.may_wait_for_disk => return Err(Cold),
+            brief => brief.unwrap_or_else(|_| load(self.view)),
+        };
+        let Ok(Some(Node { acl, .. })) = loaded else { return Ok(None) };
         self.work += acl_bytes(&acl).max(acl.work(0) as usize);
-        Some(Arc::new(acl))
+        Ok(Some(Arc::new(acl)))
     }
 }
+
+struct Cold;
 
 fn ended_acl(event: &Event) -> Option<(&str, &Arc<Acl>)> {
     match event {

@@ -12,6 +12,7 @@ use super::ancestors::{Ancestors, Restrictions};
 use super::deletions::Deletions;
 use super::history::{Dismissal, History, Past};
 use super::modes::{self, Mode};
+use super::unread::Readings;
 use super::versions::Versions;
 use crate::Namespace;
 use crate::frontend::hangup::Hangup;
@@ -44,6 +45,13 @@ pub(in crate::frontend) struct Posted {
     pub restrictions: Restrictions,
 }
 
+impl Posted {
+    /// Whether a watch of this label cannot be told of it yet.
+    pub fn is_awaited_by(&self, label: hub::Label) -> bool {
+        label == Mode::Recursive.label() && self.restrictions.awaited().is_some()
+    }
+}
+
 /// Watches belong to a connection, and not to its session.
 type BySession = BTreeMap<SessionId, (Client, Arc<hub::Mailbox<Rules>>)>;
 
@@ -54,6 +62,7 @@ pub(in crate::frontend) struct Rules {
     pub(super) deletions: Deletions,
     pub(super) versions: Versions,
     pub(super) history: History,
+    pub(super) readings: Arc<Readings>,
     /// The sessions that have ended, and still own nodes.
     pub(super) ending: Vec<SessionId>,
     /// Of the last event.
@@ -69,7 +78,8 @@ impl Protocol for Rules {
     const READS_AFTER_NOTICE: bool = true;
 
     fn hear(&mut self, played: &Played<Event>, fan_out: &mut FanOut<Self>) {
-        let mut ancestors = Ancestors::before(played);
+        // Only a gateway's connection can hold its replies back. There are others until format 8 is final.
+        let mut ancestors = Ancestors::before(played, !self.by_session.is_empty());
         for event in played.events.iter() {
             self.zxid = event.zxid();
             self.deletions.begin_at(self.zxid);
@@ -102,6 +112,7 @@ impl Protocol for Rules {
                 Event::Quiet(_) => {}
             }
         }
+        self.readings.add(ancestors.finish());
     }
 
     fn gap(&mut self, _: &View) -> Hangup {
@@ -155,7 +166,7 @@ impl Rules {
         if fan_out.has_audience() {
             modes::with_keys(notice.change, &notice.path, |keys| {
                 let restrictions = match keys.iter().any(|key| fan_out.has_prefix_of(key)) {
-                    true => ancestors.of(&notice.path),
+                    true => ancestors.of(notice),
                     false => Restrictions::None,
                 };
                 fan_out.publish(keys, &Posted { notice: notice.clone(), restrictions });

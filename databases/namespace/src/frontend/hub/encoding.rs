@@ -2,21 +2,31 @@
 //! has each of those once, in a record of its own. They are numbered in order, after those that every
 //! batch begins with.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use stratum_serving::hub;
 use stratum_serving::stream::Broken;
 use stratum_types::wire;
 
 use super::ancestors::{Restricted, Restrictions};
-use super::clients::Posted;
+use super::clients::{Posted, Rules};
+use super::unread::Unread;
 use crate::frontend::records::{down, put};
 use crate::machine::Notice;
 use crate::model::acl::Acl;
 
-/// For one batch.
+/// In place of the number of a notice's restrictions.
+const LATE: usize = usize::MAX;
+
+/// For one stream.
 #[derive(Default)]
 pub(in crate::frontend) struct NoticeWriter {
+    /// Those that the gateway is owed, oldest first.
+    late: VecDeque<Arc<Unread>>,
+    /// Whether the stream is to be woken for the first of them.
+    is_waiting: bool,
     acls: HashMap<Arc<Acl>, usize>,
     /// By address. Each is kept, so that no other can have that.
     ancestors: HashMap<usize, (usize, Arc<Restricted>)>,
@@ -26,6 +36,26 @@ impl NoticeWriter {
     pub fn put(&mut self, batch: &mut Vec<u8>, Posted { notice, restrictions }: &Posted) {
         let (acl, above) = (self.acl(batch, &notice.acl), self.restrictions(batch, restrictions));
         put(batch, down::NOTICE, 0, &(notice.zxid, notice.change, &notice.path, acl, above));
+    }
+
+    pub fn owes_restrictions(&self) -> bool {
+        !self.late.is_empty()
+    }
+
+    /// Adds the restrictions that have come, and has the `stream` woken for the next.
+    pub fn end_batch(&mut self, batch: &mut Vec<u8>, stream: &Arc<hub::Mailbox<Rules>>) {
+        while let Some(found) = self.late.front().and_then(|it| it.found().cloned()) {
+            let number = self.restrictions(batch, &found);
+            put(batch, down::RESTRICTIONS, 0, &number);
+            self.late.pop_front();
+            self.is_waiting = false;
+        }
+        if let Some(next) = self.late.front()
+            && !std::mem::replace(&mut self.is_waiting, true)
+        {
+            next.announce_to(stream);
+        }
+        (self.acls, self.ancestors) = Default::default();
     }
 
     fn acl(&mut self, batch: &mut Vec<u8>, acl: &Arc<Acl>) -> usize {
@@ -40,9 +70,13 @@ impl NoticeWriter {
     }
 
     fn restrictions(&mut self, batch: &mut Vec<u8>, restrictions: &Restrictions) -> usize {
-        let nearest = match restrictions {
+        let nearest = match restrictions.so_far() {
             Restrictions::None => return 0,
             Restrictions::Unknown => return 1,
+            Restrictions::Late(unread) => {
+                self.late.push_back(unread.clone());
+                return LATE;
+            }
             Restrictions::Some(nearest) => nearest,
         };
         let address = Arc::as_ptr(nearest).addr();
@@ -59,15 +93,17 @@ impl NoticeWriter {
 }
 
 /// For one batch.
-pub(in crate::frontend) struct NoticeReader {
+pub(in crate::frontend) struct NoticeReader<'a> {
+    /// The stream's, oldest first.
+    late: &'a mut VecDeque<Arc<Unread>>,
     acls: Vec<Arc<Acl>>,
     restrictions: Vec<Restrictions>,
 }
 
-impl NoticeReader {
-    pub fn new() -> Self {
+impl<'a> NoticeReader<'a> {
+    pub fn new(late: &'a mut VecDeque<Arc<Unread>>) -> Self {
         let restrictions = vec![Restrictions::None, Restrictions::Unknown];
-        Self { acls: vec![Acl::Open.into()], restrictions }
+        Self { late, acls: vec![Acl::Open.into()], restrictions }
     }
 
     pub fn take_acl(&mut self, body: &[u8]) -> Result<(), Broken> {
@@ -82,9 +118,19 @@ impl NoticeReader {
         Ok(())
     }
 
-    pub fn notice(&self, body: &[u8]) -> Result<Posted, Broken> {
+    pub fn take_restrictions(&mut self, body: &[u8]) -> Result<(), Broken> {
+        let (_, found) = self.look_up(0, wire::decode_message(body)?)?;
+        self.late.pop_front().map(|it| it.resolve(found)).ok_or(Broken)
+    }
+
+    pub fn notice(&mut self, body: &[u8]) -> Result<Posted, Broken> {
         let (zxid, change, path, acl, above) = wire::decode_message(body)?;
-        let (acl, restrictions) = self.look_up(acl, above)?;
+        let (acl, mut restrictions) = self.look_up(acl, if above == LATE { 0 } else { above })?;
+        if above == LATE {
+            let unread = Arc::<Unread>::default();
+            self.late.push_back(unread.clone());
+            restrictions = Restrictions::Late(unread);
+        }
         Ok(Posted { notice: Notice { zxid, change, path, acl }.into(), restrictions })
     }
 

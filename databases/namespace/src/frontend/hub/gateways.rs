@@ -74,7 +74,8 @@ impl Hub {
                     let is_below = |key: &&[u8]| subscriptions.has_prefix_of(key);
                     modes::with_keys(*change, path, |keys| keys.iter().any(is_below))
                 };
-                rules.history.replay(&view, since, is_below_prefix, |posted| missed.push(posted));
+                let tell = |posted| missed.push(posted);
+                rules.readings.add(rules.history.replay(&view, since, is_below_prefix, tell));
             }
             Ok(Subscribed { notices, zxid: rules.zxid, missed })
         })?

@@ -9,6 +9,7 @@ use stratum_stack::View;
 
 use super::ancestors::{Ancestors, Restrictions};
 use super::clients::{Posted, notice_bytes};
+use super::unread::Reading;
 use crate::frontend::hangup::Hangup;
 use crate::machine::Notice;
 use crate::model::{Change, SessionId, Zxid};
@@ -103,28 +104,29 @@ impl History {
     }
 
     /// The changes after `zxid`. `view` is as of the last event.
-    pub fn replay(
+    pub(super) fn replay(
         &self,
         view: &View,
         zxid: Zxid,
         has_recursive_watch: impl Fn(&Notice) -> bool,
         mut tell: impl FnMut(Posted),
-    ) {
+    ) -> Option<Reading> {
         let all = self.changes.range(self.changes.partition_point(|it| it.notice().zxid <= zxid)..);
         let ended = all.clone().filter(|it| it.ends_acl()).map(Past::notice);
-        let mut ancestors = Ancestors::new(view, ended.map(|it| (&*it.path, &it.acl)));
+        let mut ancestors = Ancestors::new(view, ended.map(|it| (&*it.path, &it.acl)), false);
         for past in all {
             if past.ends_acl() {
                 ancestors.end_acl(&past.notice().path, matches!(past, Past::Change(_)));
             }
             if let Past::Change(notice) = past {
                 let restrictions = match has_recursive_watch(notice) {
-                    true => ancestors.of(&notice.path),
+                    true => ancestors.of(notice),
                     false => Restrictions::None,
                 };
                 tell(Posted { notice: notice.clone(), restrictions });
             }
         }
+        ancestors.finish()
     }
 }
 

@@ -4,6 +4,7 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
 
 use futures::task::AtomicWaker;
@@ -33,6 +34,7 @@ pub(in crate::frontend) struct Channel {
     /// Lock it after the outbox.
     state: Mutex<State>,
     delegate: AtomicWaker,
+    is_winding_down: AtomicBool,
 }
 
 struct State {
@@ -48,7 +50,8 @@ impl Channel {
         let (input, read, uncredited, is_waiting) = Default::default();
         let state =
             Mutex::new(State { input, read, charge: account.hold(0), uncredited, is_waiting });
-        Self { number, outbox, caller: caller.into(), state, delegate: AtomicWaker::new() }
+        let (delegate, is_winding_down) = Default::default();
+        Self { number, outbox, caller: caller.into(), state, delegate, is_winding_down }
     }
 
     pub(super) fn push(&self, frame: &[u8]) {
@@ -73,6 +76,16 @@ impl Channel {
         self.delegate.wake();
     }
 
+    /// Its writes that have yet to go to the log are left for the gateway's next replica.
+    pub(super) fn wind_down(&self) {
+        self.is_winding_down.store(true, Relaxed);
+        self.delegate.wake();
+    }
+
+    pub fn is_winding_down(&self) -> bool {
+        self.is_winding_down.load(Relaxed)
+    }
+
     pub fn has_input(&self) -> bool {
         !self.state.lock().input.is_empty()
     }
@@ -95,7 +108,9 @@ impl Channel {
 
     pub(super) fn hang_up(&self, why: Hangup) {
         let mut contents = self.outbox.lock();
-        put(&mut contents.batch, down::HANG_UP, self.number, &why);
+        if !(why == Hangup::Unavailable && self.is_winding_down()) {
+            put(&mut contents.batch, down::HANG_UP, self.number, &why);
+        }
         let retired = self.remove_from(&mut contents);
         drop(contents);
         self.outbox.notices.announce();

@@ -171,6 +171,13 @@ impl Responder for Stream {
             && contents.batch.is_empty()
             && contents.delegates.is_empty()
             && contents.questions.is_empty()
+            && !contents.writer.owes_restrictions()
+    }
+
+    fn wind_down(&mut self) {
+        self.arrived.clear();
+        self.queue.clear();
+        self.outbox.lock().delegates.values().for_each(|(channel, _)| channel.wind_down());
     }
 
     fn queued_since(&self) -> Option<Instant> {

@@ -27,7 +27,7 @@ pub(in crate::frontend) struct Outbox {
 #[derive(Default)]
 pub(super) struct Contents {
     pub batch: Vec<u8>,
-    writer: NoticeWriter,
+    pub writer: NoticeWriter,
     /// The gateway has been sent all up to here.
     told_until: Zxid,
     /// How many `WATCHED` it has been sent, and the last for each topic, until it has heard that.
@@ -97,7 +97,9 @@ impl Outbox {
     }
 
     fn move_notices(&self, contents: &mut Contents) -> Result<(), Broken> {
-        while let Some((_, posted)) = self.notices.take_one(|_| true, |_| false).or(Err(Broken))? {
+        while let Some((_, posted)) =
+            self.notices.take_one(|_, _| true, |_| false).or(Err(Broken))?
+        {
             contents.writer.put(&mut contents.batch, &posted);
         }
         Ok(())
@@ -108,7 +110,7 @@ impl Outbox {
         let admitted = hub.with_gateways(|zxid, history, _| {
             let contents = &mut *self.lock();
             self.move_notices(contents)?;
-            contents.writer = NoticeWriter::default();
+            contents.writer.end_batch(&mut contents.batch, &self.notices);
             let Contents { batch, told_until, waiting, .. } = contents;
             for dismissal in history.dismissals_after(*told_until).ok_or(Broken)? {
                 put(batch, down::DISMISSAL, 0, dismissal);

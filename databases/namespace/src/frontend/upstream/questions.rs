@@ -2,12 +2,14 @@
 
 use bytes::Bytes;
 use stratum_access::Account;
-use stratum_stack::{Abort, View};
+use stratum_serving::stream::put_record;
+use stratum_stack::{Abort, Fault, View};
 use stratum_types::wire;
 
 use super::Stream;
 use crate::frontend::Frontend;
-use crate::frontend::backend::Backend;
+use crate::frontend::backend::{Backend, Freshness, Standing};
+use crate::frontend::connection::Disk;
 use crate::frontend::hangup::Hangup;
 use crate::frontend::records::{Payer, Question, Remark, down};
 use crate::model::{Code, ConnectionEpoch};
@@ -15,14 +17,16 @@ use crate::tree::Session;
 
 impl Stream {
     pub(super) fn ask(&self, channel: u64, (payer, question): (Payer, Question)) {
+        if let Some(answer) = self.frontend.answer_at_once(&question) {
+            return put_answer(&mut self.outbox.lock().batch, channel, &answer);
+        }
         let (frontend, outbox) = (self.frontend.clone(), self.outbox.clone());
         let account = self.all.payers.open_account(&payer.name, payer.has_certificate);
         let same = account.clone();
         let answering = async move {
             let answer = frontend.answer(question, &same).await;
             let mut contents = outbox.lock();
-            let write = |batch: &mut Vec<u8>| batch.extend_from_slice(&answer);
-            stratum_serving::stream::put_record(&mut contents.batch, down::ANSWER, channel, write);
+            put_answer(&mut contents.batch, channel, &answer);
             let own_task = contents.questions.remove(&channel);
             drop(contents);
             outbox.notices.announce();
@@ -48,7 +52,23 @@ impl Stream {
     }
 }
 
+fn put_answer(batch: &mut Vec<u8>, channel: u64, answer: &[u8]) {
+    put_record(batch, down::ANSWER, channel, |batch| batch.extend_from_slice(answer));
+}
+
 impl Frontend {
+    /// Most need only a few rows that are in memory, and so no task of their own.
+    fn answer_at_once(&self, question: &Question) -> Option<Bytes> {
+        let read = |view: &View| match question {
+            Question::Standing(claimant, Freshness::Stale) => {
+                Standing::of(view, claimant).ok().map(|it| wire::encode(&Ok::<_, Hangup>(it)))
+            }
+            Question::IsHeld(epoch) => is_held(view, *epoch).ok().map(|it| wire::encode(&it)),
+            _ => None,
+        };
+        Disk::Avoided.read(&self.backend.handle.read_stale().ok()?, read).ok()?
+    }
+
     /// An encoded `Result`, whose error is a [`Hangup`].
     async fn answer(&self, question: Question, account: &Account) -> Bytes {
         let backend = &self.backend;
@@ -68,12 +88,15 @@ impl Frontend {
     }
 
     async fn check_held(&self, epoch: ConnectionEpoch) -> Result<(), Hangup> {
-        let check = move |view: &View| match Session::check(view, epoch) {
-            Ok(_) => Ok(Ok(())),
-            Err(Abort::Rejected(Code::SessionExpired)) => Ok(Err(Hangup::SessionEnded)),
-            Err(Abort::Rejected(_)) => Ok(Err(Hangup::SessionMoved)),
-            Err(Abort::Fault(fault)) => Err(fault),
-        };
-        self.backend.pinned.read_stale(check).await?
+        self.backend.pinned.read_stale(move |view| is_held(view, epoch)).await?
+    }
+}
+
+fn is_held(view: &View, epoch: ConnectionEpoch) -> Result<Result<(), Hangup>, Fault> {
+    match Session::check(view, epoch) {
+        Ok(_) => Ok(Ok(())),
+        Err(Abort::Rejected(Code::SessionExpired)) => Ok(Err(Hangup::SessionEnded)),
+        Err(Abort::Rejected(_)) => Ok(Err(Hangup::SessionMoved)),
+        Err(Abort::Fault(fault)) => Err(fault),
     }
 }

@@ -20,10 +20,12 @@ The frontend sends it again once that session has no node left. A flag in the to
 ## Cost
 Such a write waits for the whole end, as it would in ZooKeeper, and takes a second commit. So does a multi of over 1,400 steps or so that then changes any node with children.
 
-## What is left
-An independent tester (a model) found `zk_close_behind_deferred_write_is_dropped`, which is new with this fix, and expected to fail. A client sends a write and its close, and then no ping.
-If the write waits for longer than the session's timeout, both fail as expired. The server could renew that session, but a dead client would then keep its locks past its timeout. So that was not built.
-The fix stays, since this answer is true, and the old one was wrong.
+## A close behind such a write
+An independent tester (a model) found `zk_close_behind_deferred_write_is_dropped`, which was new with this fix. A client sends a write and its close, and then no ping.
+If the write waited for longer than the session's timeout, both failed as expired. At first that stayed, since renewing the session would let a dead client keep its locks past its timeout.
+
+But in ZooKeeper an expiry is queued behind the session's earlier writes, so the locks last as long there. Now the replica renews a session while its first write is deferred and its close has come.
+That ends with the other session's last step, or when the connection does. A write that waits for room on the disks renews nothing, since that wait has no end.
 
 ## Tests
 `a_write_meets_no_node_of_a_session_that_has_ended`, which was expected to fail, and `a_write_that_waits_for_a_sessions_end_sees_all_of_it_and_keeps_its_place`.

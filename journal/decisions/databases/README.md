@@ -20,5 +20,6 @@
 - [A Go client, and one suite of faults for every client](go-client.md)
 - [Storms and herds in the namespace](storms-and-herds.md)
 - [Gateways for ZooKeeper's clients](gateways.md)
+- [Gateways leave a slow replica](gateways-leave-a-slow-replica.md)
 - [Gateways for etcd's clients](etcd-gateways.md)
 - [Limits that sites raise, and other things that real programs need](what-sites-raise.md)

@@ -94,8 +94,8 @@ impl Database for Namespace {
             totals.endings.get_or_insert(Endings::after(totals.zxid));
         }
         let zxid = Zxid(totals.zxid.0 + 1);
-        let mut edit =
-            Edit { txn, events, zxid, totals, effects: Vec::new(), acls: HashSet::default() };
+        let (effects, acls, moved_bytes) = Default::default();
+        let mut edit = Edit { txn, events, zxid, totals, effects, acls, moved_bytes };
         match edit.run(command) {
             Ok(()) => {
                 let zxid = edit.zxid;
@@ -130,6 +130,8 @@ struct Edit<'a> {
     /// Those of its notices. A multi that kept a long ACL for each step would take tens of
     /// megabytes.
     acls: HashSet<Arc<Acl>>,
+    /// See [`children::remove`](crate::tree::children::remove).
+    moved_bytes: usize,
 }
 
 impl Edit<'_> {

@@ -118,7 +118,8 @@ impl Edit<'_> {
 
     fn unlink(&mut self, path: &str, node: Node, mut parent: Node) -> Checked {
         let (parent_path, _) = path::split(path)?;
-        children::remove(self.txn, &mut self.totals, (parent_path, &mut parent), (path, &node))?;
+        let counts = (&mut self.totals, &mut self.moved_bytes);
+        children::remove(self.txn, counts, (parent_path, &mut parent), (path, &node))?;
         node.erase(self.txn, path);
         self.totals.nodes -= 1;
         match node.lifetime {

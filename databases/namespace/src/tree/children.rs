@@ -3,8 +3,8 @@
 //! A parent of n children uses slots 0 to n − 1, and the last child moves into any slot that is
 //! freed. So a listing never steps over deleted keys, however many locks came and went before.
 //!
-//! A node's row names its slot, so a move rewrites that row with its data. That is too many bytes for a long
-//! multi, which notes the new slot in a row of its own instead. That lasts until the node next moves, or goes.
+//! A node's row names its slot, so a move rewrites that row with its data. A multi that has rewritten much
+//! notes each new slot in a row of its own instead. That lasts until the node next moves, or goes.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -23,6 +23,8 @@ const COUNTED_BYTES: usize = 16 << 10;
 const PREFETCHED_BYTES_MAX: usize = 1024;
 /// Reading ahead copies each name several times, and nothing meters that.
 const NAME_BYTES_READ_AHEAD_MAX: usize = 1024;
+/// Of the 32 MB that a command may write. It decides what an entry does, so a change needs a new format.
+const MOVED_BYTES_MAX: usize = 12 << 20;
 
 /// Both nodes must be saved afterwards.
 pub fn add(txn: &mut Txn, parent_path: &str, parent: &mut Node, name: &str, child: &mut Node) {
@@ -31,10 +33,10 @@ pub fn add(txn: &mut Txn, parent_path: &str, parent: &mut Node, name: &str, chil
     txn.put_joined(&slot_key(parent_path, child.slot), &[name.as_bytes()]);
 }
 
-/// The parent must be saved afterwards.
+/// The parent must be saved afterwards. `moved_bytes` counts the data that the command's moves have rewritten.
 pub fn remove(
     txn: &mut Txn,
-    totals: &mut Totals,
+    (totals, moved_bytes): (&mut Totals, &mut usize),
     (parent_path, parent): (&str, &mut Node),
     (child_path, child): (&str, &Node),
 ) -> Result<(), Fault> {
@@ -45,12 +47,14 @@ pub fn remove(
     if freed != parent.children {
         let name = txn.get(&last)?.ok_or_else(empty_slot)?;
         let moved_path = path::join(parent_path, &text(name.clone())?);
-        take_slot_apart(txn, totals, &moved_path)?;
-        if txn.has(Feature::MovedSlotsAreSetApart) && txn.is_step_over() {
-            txn.put_value(&slot_apart_key(&moved_path), &freed);
-            totals.slots_apart += 1;
+        if txn.has(Feature::MovedSlotsAreSetApart) && *moved_bytes >= MOVED_BYTES_MAX {
+            let apart = slot_apart_key(&moved_path);
+            totals.slots_apart += u64::from(txn.get(&apart)?.is_none());
+            txn.put_value(&apart, &freed);
         } else {
+            take_slot_apart(txn, totals, &moved_path)?;
             let mut moved = Node::load_known(txn, &moved_path)?;
+            *moved_bytes += moved.inline_bytes();
             moved.slot = freed;
             moved.save(txn, &moved_path);
         }

@@ -201,6 +201,10 @@ impl Node {
         }
     }
 
+    pub(super) fn inline_bytes(&self) -> usize {
+        self.inline.len()
+    }
+
     pub fn child_count(&self) -> u32 {
         self.children
     }

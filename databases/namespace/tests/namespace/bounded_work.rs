@@ -217,14 +217,32 @@ fn the_longest_multi_may_delete_nodes_of_two_kilobytes() {
 }
 
 #[test]
+#[should_panic = "it was refused"] // known issue
+fn the_longest_multi_may_change_the_children_of_many_nodes_of_two_kilobytes() {
+    simulate(async |cluster| {
+        let (mut client, data) = (cluster.client(1).await, "x".repeat(2000));
+        let make = |n| call(CREATE, (format!("/{n}"), &data[..], open_acl(), PERSISTENT));
+        for first in (0..18_000).step_by(400) {
+            client.ok(multi(MULTI, (first..first + 400).map(make))).await;
+        }
+        client.ok(multi(MULTI, (0..18_000).map(|n| create(&format!("/{n}/c"), PERSISTENT)))).await;
+        assert!(client.ask(exists("/0/c")).await.is_ok(), "it was refused");
+    });
+}
+
+#[test]
 fn the_nodes_that_a_long_multi_has_moved_are_listed_and_deleted_like_any_others() {
     simulate(async |cluster| {
         let (mut client, path) = (cluster.client(1).await, |n: i32| format!("/e/{n}"));
         client.ok(create("/e", PERSISTENT)).await;
-        client.ok(multi(MULTI, (0..12_000).map(|n| create(&path(n), PERSISTENT)))).await;
-        let mut left = Vec::from_iter(0..12_000);
+        let data = "x".repeat(2000);
+        let make = |n| call(CREATE, (path(n), &data[..], open_acl(), PERSISTENT));
+        for first in (0..10_000).step_by(400) {
+            client.ok(multi(MULTI, (first..first + 400).map(make))).await;
+        }
+        let mut left = Vec::from_iter(0..10_000);
         cluster.sim.shuffle(&mut left);
-        for (count, multis) in [(5000, 1), (500, 4), (4000, 1), (500, 2)] {
+        for (count, multis) in [(8000, 1), (500, 2), (500, 2)] {
             for _ in 0..multis {
                 client.ok(multi(MULTI, left.drain(..count).map(|n| delete(&path(n))))).await;
             }

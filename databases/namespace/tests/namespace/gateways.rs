@@ -516,10 +516,13 @@ fn a_gateway_leaves_a_replica_that_is_starved_and_comes_back_only_after_a_minute
 fn a_slow_replica_leaves_its_backlog_to_the_next_and_no_write_is_in_doubt() {
     const WRITES: i32 = 400;
     simulate(async |cluster, mut client, _| {
-        ["n1", "n3"].iter().for_each(|to| cluster.sim.delay("n2", to, 6 * MOMENT));
+        cluster.shard.log.delay_appends(NodeId(2));
         for _ in 0..WRITES {
             client.send([set("/", ""), get("/")]).await;
             cluster.sim.sleep(MOMENT / 5).await;
+            if cluster.sim.marked("serving.stream_wound_down") > 0 {
+                cluster.shard.log.land_appends(NodeId(2));
+            }
         }
         for version in (1..=WRITES).flat_map(|it| [it, it]) {
             assert_eq!(client.reply().await.expect("it is connected").unwrap().version(), version);
@@ -529,13 +532,21 @@ fn a_slow_replica_leaves_its_backlog_to_the_next_and_no_write_is_in_doubt() {
 }
 
 #[test]
-fn a_gateway_stays_while_every_replica_is_slow() {
+fn a_gateway_tries_no_replica_twice_while_all_are_slow() {
     simulate(async |cluster, mut client, _| {
-        for (from, to) in [("n1", "n2"), ("n2", "n3"), ("n3", "n1")] {
-            cluster.sim.delay(from, to, MOMENT);
+        cluster.shard.log.hold_barriers(true);
+        let slowing = async {
+            loop {
+                cluster.sim.sleep(Duration::from_millis(170)).await;
+                cluster.shard.log.pass_held_barriers();
+            }
+        };
+        tokio::select! {
+            biased;
+            longest = keep_calling(cluster, &mut client, 50) => assert!(longest > MOMENT),
+            never = slowing => never,
         }
-        assert!(keep_calling(cluster, &mut client, 30).await > MOMENT);
-        assert_eq!(cluster.sim.marked(PARTED), 0);
+        assert!(cluster.sim.marked(PARTED) <= 2, "it moved {} times", cluster.sim.marked(PARTED));
     });
 }
 

@@ -485,26 +485,32 @@ async fn keep_calling(cluster: &Cluster, client: &mut Client, seconds: u64) -> D
     longest
 }
 
+async fn while_starved<T>(cluster: &Cluster, nodes: &[u32], work: impl Future<Output = T>) -> T {
+    let machines = || nodes.iter().map(|&node| cluster.shard.machine(node));
+    let starving = async {
+        loop {
+            machines().for_each(|it| it.pause());
+            cluster.sim.sleep(Duration::from_millis(70)).await;
+            machines().for_each(|it| it.resume());
+            cluster.sim.sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let result = tokio::select! {
+        biased;
+        result = work => result,
+        never = starving => never,
+    };
+    machines().for_each(|it| it.resume());
+    result
+}
+
 #[test]
 fn a_gateway_leaves_a_replica_that_is_starved_and_comes_back_only_after_a_minute() {
     simulate(async |cluster, mut client, _| {
         client.ok(get_and_watch("/zookeeper")).await;
-        let (machine, moves) = (cluster.shard.machine(2), || cluster.sim.marked(PARTED));
-        let starving = async {
-            loop {
-                machine.pause();
-                cluster.sim.sleep(Duration::from_millis(70)).await;
-                machine.resume();
-                cluster.sim.sleep(Duration::from_millis(1)).await;
-            }
-        };
-        let longest = tokio::select! {
-            biased;
-            longest = keep_calling(cluster, &mut client, 5) => longest,
-            never = starving => never,
-        };
+        let moves = || cluster.sim.marked(PARTED);
+        let longest = while_starved(cluster, &[2], keep_calling(cluster, &mut client, 5)).await;
         assert!(longest < MOMENT, "calls still took {longest:?}");
-        machine.resume();
         keep_calling(cluster, &mut client, 50).await;
         assert_eq!((moves(), count(cluster, &address(2), "zk_watch_count").await), (1, 0));
         keep_calling(cluster, &mut client, 25).await;
@@ -516,36 +522,27 @@ fn a_gateway_leaves_a_replica_that_is_starved_and_comes_back_only_after_a_minute
 fn a_slow_replica_leaves_its_backlog_to_the_next_and_no_write_is_in_doubt() {
     const WRITES: i32 = 400;
     simulate(async |cluster, mut client, _| {
+        client.ok(create("/n", PERSISTENT)).await;
         cluster.shard.log.delay_appends(NodeId(2));
         for _ in 0..WRITES {
-            client.send([set("/", ""), get("/")]).await;
+            client.send([set("/n", ""), get("/n")]).await;
             cluster.sim.sleep(MOMENT / 5).await;
             if cluster.sim.marked("serving.stream_wound_down") > 0 {
                 cluster.shard.log.land_appends(NodeId(2));
             }
         }
+        cluster.assert_ran("serving.stream_wound_down");
         for version in (1..=WRITES).flat_map(|it| [it, it]) {
             assert_eq!(client.reply().await.expect("it is connected").unwrap().version(), version);
         }
-        cluster.assert_ran("serving.stream_wound_down");
     });
 }
 
 #[test]
-fn a_gateway_tries_no_replica_twice_while_all_are_slow() {
+fn a_gateway_tries_no_replica_twice_while_all_are_starved() {
     simulate(async |cluster, mut client, _| {
-        cluster.shard.log.hold_barriers(true);
-        let slowing = async {
-            loop {
-                cluster.sim.sleep(Duration::from_millis(170)).await;
-                cluster.shard.log.pass_held_barriers();
-            }
-        };
-        tokio::select! {
-            biased;
-            longest = keep_calling(cluster, &mut client, 50) => assert!(longest > MOMENT),
-            never = slowing => never,
-        }
+        let calling = keep_calling(cluster, &mut client, 50);
+        assert!(while_starved(cluster, &[1, 2, 3], calling).await > MOMENT);
         assert!(cluster.sim.marked(PARTED) <= 2, "it moved {} times", cluster.sim.marked(PARTED));
     });
 }

@@ -92,6 +92,8 @@ impl Delay {
     pub fn welcomes(&mut self, motive: Motive, bound: Duration, rate: u64, now: Instant) -> bool {
         let is_doubted = self.left.is_some_and(|(then, _)| now - then < DOUBTED_FOR);
         self.median().max(self.remembered(now)) < bound
+            // It would only leave again.
+            && (motive != Motive::Preference || self.remembered(now).is_zero())
             && (!(is_doubted || motive == Motive::Delay) || self.is_among_few(rate, now))
     }
 
@@ -144,7 +146,7 @@ mod tests {
             let bound = motive.delay_bound(Duration::from_millis(own));
             left.welcomes(motive, bound, ARRIVING_RATE_MAX, at(second))
         };
-        assert!(!welcomes(Motive::Delay, 200, 1));
+        assert!(!welcomes(Motive::Delay, 200, 1) && !welcomes(Motive::Preference, 100, 1));
         assert!(welcomes(Motive::Delay, 400, 1));
         let returns = [59, 60, 60, 61, 300, 300].map(|it| welcomes(Motive::Preference, 2, it));
         assert_eq!(returns, [false, true, false, true, true, true]);

@@ -467,6 +467,23 @@ fn one_clients_pipelines_share_a_window_and_all_are_answered() {
     });
 }
 
+#[test]
+fn calls_that_follow_a_write_under_way_see_it_once_and_keep_their_order() {
+    simulate(async |cluster, mut client, _| {
+        cluster.shard.log.delay_appends(NodeId(2));
+        for call in [set("/", ""), get("/"), set("/", "")] {
+            client.send([call]).await;
+            cluster.sim.sleep(MOMENT).await;
+        }
+        cluster.shard.log.land_appends(NodeId(2));
+        for version in [1, 1, 2] {
+            assert_eq!(client.reply().await.unwrap().unwrap().version(), version);
+        }
+        assert_eq!(client.ok(set("/", "")).await.version(), 3);
+        assert_eq!(cluster.sim.marked("namespace.lone_write_adopted"), 1);
+    });
+}
+
 /// Writes and reads for so many seconds, on one connection. Returns the longest wait in the last.
 async fn keep_calling(cluster: &Cluster, client: &mut Client, seconds: u64) -> Duration {
     let (mut version, mut longest) = (client.ok(get("/")).await.version(), Duration::ZERO);

@@ -12,6 +12,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use stratum_access::Permit;
 use stratum_frontend::FramedSocket;
+use stratum_stack::Caller;
 
 use super::{Connection, LocalCalls};
 use crate::frontend::Frontend;
@@ -37,6 +38,9 @@ pub(super) enum Release {
 
 pub(in crate::frontend) struct Delegation {
     pub channel: Arc<Channel>,
+    pub mailbox: Mailbox,
+    /// It waits for the first request, which is a write that has been proposed. Its outcome comes to the mailbox.
+    pub adopted: Option<Caller>,
     pub epoch: ConnectionEpoch,
     pub credentials: Credentials,
     pub writes_before: u64,
@@ -48,13 +52,13 @@ impl<'a> Connection<'a> {
         frontend: &'a Frontend,
         traffic: &'a Traffic,
         socket: &'a mut FramedSocket,
-        Delegation { channel, epoch, credentials, writes_before }: Delegation,
+        Delegation { channel, mailbox, adopted, epoch, credentials, writes_before }: Delegation,
     ) -> Result<(), Hangup> {
         let (zxid, listings) = frontend.hub.with_clients(|it| it.listings.clone());
         let mut calls =
             LocalCalls::new(frontend.backend.pinned.by(socket.account()), listings, zxid);
-        calls.writes.go_on_from(writes_before);
-        let attached = (Mailbox::of_delegate(channel.clone()), calls);
+        calls.writes.go_on_from(writes_before, adopted);
+        let attached = (mailbox, calls);
         // Only the gateway can tell that a client is too slow.
         let mut this = Self::new(frontend, socket, attached, epoch, Duration::MAX, credentials);
         this.traffic = traffic;

@@ -14,7 +14,7 @@ const PATH_BYTES: usize = 512;
 
 /// A connection's ephemeral creates, less its deletes, since it last found no session ending.
 #[derive(Default)]
-pub(super) struct Growth(usize);
+pub(in crate::frontend) struct Growth(usize);
 
 impl Growth {
     /// For a connection whose earlier writes are not known. Its next ephemeral node is checked.
@@ -23,6 +23,12 @@ impl Growth {
     /// Whether it has found a session ending, and so must not be forgotten.
     pub fn is_limited(&self) -> bool {
         self.0 > UNCHECKED_MAX
+    }
+
+    /// Whether a connection may make this write, whatever it has made before, and need not count it.
+    pub fn is_free(steps: &[Step], hub: &Hub) -> bool {
+        let mut growth = Self::UNKNOWN;
+        growth.admit(steps, hub).is_ok() && !growth.is_limited()
     }
 
     /// Counts a write that is about to be proposed, or names a session that it must wait for.

@@ -114,7 +114,7 @@ impl Serve for Local {
     fn advance(this: &mut Connection, context: &mut Context) -> Result<bool, Hangup> {
         this.retry_writes_when_due(context)?;
         this.renew_while_close_waits(context);
-        if this.mailbox.channel.as_ref().is_some_and(|it| it.is_winding_down()) {
+        if this.mailbox.channel.as_ref().is_some_and(|it| it.outbox.is_winding_down()) {
             this.calls.writes.withdraw();
         }
         let is_release_due = this.is_delegate() && this.poll_release(context);

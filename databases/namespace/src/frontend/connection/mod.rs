@@ -32,11 +32,13 @@ use stratum_types::Principal;
 
 use self::congestion::Congestion;
 pub(super) use self::delegate::Delegation;
+pub(super) use self::growth::Growth;
 pub(super) use self::local::LocalCalls;
 pub(super) use self::reads::Disk;
 use self::reads::SlowRead;
 pub(super) use self::remote::RemoteCalls;
 use self::watching::LeavingWatch;
+pub(super) use self::writes::in_order;
 use super::Frontend;
 use super::hangup::Hangup;
 use super::local::Local;

@@ -25,7 +25,7 @@ use crate::frontend::backend::Backend;
 use crate::frontend::hangup::Hangup;
 use crate::machine::{Command, Deferral, Rejection, Reply, Step, TtlQuota};
 use crate::model::acl::Credentials;
-use crate::model::{Code, SessionId, Zxid};
+use crate::model::{Code, ConnectionEpoch, SessionId, Zxid};
 use crate::protocol::{Request, Shape, Tagged, opcode, reply};
 use crate::tree::Session;
 
@@ -49,6 +49,7 @@ pub(super) struct Writes {
     /// What `first` was when they last were.
     last_retried: Option<u64>,
     growth: Growth,
+    is_next_proposed: bool,
     pub has_close_behind: bool,
     next_renewal: Option<BoxFuture<'static, ()>>,
 }
@@ -96,8 +97,11 @@ impl Writes {
     }
 
     /// For a delegate, whose client has had so many answered.
-    pub fn go_on_from(&mut self, answered: u64) {
+    pub fn go_on_from(&mut self, answered: u64, adopted: Option<Caller>) {
         (self.first, self.growth) = (answered, Growth::UNKNOWN);
+        if let Some(caller) = adopted {
+            (self.caller, self.is_next_proposed) = (caller, true);
+        }
     }
 
     /// Those that still wait for their turn then fail.
@@ -179,6 +183,10 @@ impl Writes {
     }
 }
 
+pub(in crate::frontend) fn in_order(epoch: ConnectionEpoch, sequence: u64) -> InOrder {
+    InOrder { session: epoch.session.number(), epoch: epoch.since.0.cast_unsigned(), sequence }
+}
+
 impl Connection<'_> {
     /// There must be room for it. A close has no `steps`.
     pub(super) fn write(
@@ -192,14 +200,17 @@ impl Connection<'_> {
         let write = Write { xid, shape, frame, credentials, outcome: None, was_early: false };
         self.calls.writes.bytes += write.bytes();
         self.calls.writes.in_flight.push_back(write);
-        self.propose(self.calls.writes.in_flight.len() - 1, steps);
+        match std::mem::take(&mut self.calls.writes.is_next_proposed) {
+            // Its outcome may be here already.
+            true => self.mailbox.notices.announce(),
+            false => self.propose(self.calls.writes.in_flight.len() - 1, steps),
+        }
     }
 
     /// Decodes the write's `steps` again if they are not at hand.
     fn propose(&mut self, index: usize, steps: Option<Vec<Step>>) {
         let (write, sequence) =
             (&mut self.calls.writes.in_flight[index], self.calls.writes.first + index as u64);
-        let (session, since) = (self.epoch.session.number(), self.epoch.since.0.cast_unsigned());
         let mailbox = self.mailbox.clone();
         (write.outcome, write.was_early) = (None, false);
         // A client may leave without waiting for the answer to its close.
@@ -223,7 +234,7 @@ impl Connection<'_> {
         (self.calls.pinned.propose(&command))
             .giving_way_above(if write.is_large() { 0 } else { usize::MAX })
             .waiting(&self.calls.writes.caller)
-            .with(InOrder { session, epoch: since, sequence })
+            .with(in_order(self.epoch, sequence))
             .then(move |outcome| {
                 mailbox.answer((sequence, outcome));
                 drop(lingering);

@@ -4,7 +4,6 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
 
 use futures::task::AtomicWaker;
@@ -34,7 +33,6 @@ pub(in crate::frontend) struct Channel {
     /// Lock it after the outbox.
     state: Mutex<State>,
     delegate: AtomicWaker,
-    is_winding_down: AtomicBool,
 }
 
 struct State {
@@ -50,8 +48,7 @@ impl Channel {
         let (input, read, uncredited, is_waiting) = Default::default();
         let state =
             Mutex::new(State { input, read, charge: account.hold(0), uncredited, is_waiting });
-        let (delegate, is_winding_down) = Default::default();
-        Self { number, outbox, caller: caller.into(), state, delegate, is_winding_down }
+        Self { number, outbox, caller: caller.into(), state, delegate: AtomicWaker::new() }
     }
 
     pub(super) fn push(&self, frame: &[u8]) {
@@ -76,14 +73,8 @@ impl Channel {
         self.delegate.wake();
     }
 
-    /// Its writes that have yet to go to the log are left for the gateway's next replica.
-    pub(super) fn wind_down(&self) {
-        self.is_winding_down.store(true, Relaxed);
+    pub(super) fn wake(&self) {
         self.delegate.wake();
-    }
-
-    pub fn is_winding_down(&self) -> bool {
-        self.is_winding_down.load(Relaxed)
     }
 
     pub fn has_input(&self) -> bool {
@@ -108,7 +99,7 @@ impl Channel {
 
     pub(super) fn hang_up(&self, why: Hangup) {
         let mut contents = self.outbox.lock();
-        if !(why == Hangup::Unavailable && self.is_winding_down()) {
+        if !(why == Hangup::Unavailable && self.outbox.is_winding_down()) {
             put(&mut contents.batch, down::HANG_UP, self.number, &why);
         }
         let retired = self.remove_from(&mut contents);

@@ -1,35 +1,40 @@
 //! Serves gateways from this node's replica.
 //!
 //! One task takes each gateway's stream. All the reads that a turn brings share one barrier, and the
-//! usual ones are then answered right here, as `lookups`. Every other request goes to a *delegate*,
-//! which is an ordinary [connection](super::connection) on a `channel`. So does whatever follows it from
+//! usual ones are then answered right here, as `lookups`. So are `lone_writes`. Every other request goes to a
+//! *delegate*, which is an ordinary [connection](super::connection) on a `channel`. So does whatever follows it from
 //! the same client, until the delegate has answered all and retires. An idle session costs the replica
 //! nothing, and a watch only what its topic does.
 
 mod channel;
+mod lone_writes;
 mod lookups;
 mod outbox;
 mod questions;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::task::Context;
 
 use bytes::{Buf, Bytes};
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use stratum_access::Account;
 use stratum_frontend::FramedSocket;
 use stratum_host::{Instant, Metrics};
 use stratum_serving::stream::{Broken, Payers, Record, Responder, Upstream, records};
+use stratum_stack::Caller as Waiter;
 use stratum_types::wire;
 
 pub(super) use self::channel::Channel;
 use self::channel::{BATCH_BYTES_FULL, ChannelSocket};
+use self::lone_writes::LoneWrite;
 pub(super) use self::outbox::Outbox;
 use super::Frontend;
 use super::backend::Backend;
 use super::connection::{Connection, Delegation};
 use super::hangup::Hangup;
+use super::mailbox::Mailbox;
 use super::records::{Call, Caller, Opening, Renewal, down, put, up};
 use super::traffic::Traffic;
 use crate::model::Zxid;
@@ -75,7 +80,8 @@ impl Upstream for Gateways {
         let opening: Opening = wire::decode_message(opening)?;
         let (frontend, since) = (self.frontend.clone(), opening.heard_until);
         let outbox = Arc::new(Outbox::new(frontend.hub.subscribe_gateway(opening)?, since));
-        Ok(Stream { frontend, all: self, outbox, arrived: Vec::new(), queue: VecDeque::new() })
+        let (arrived, queue, lone_writes) = Default::default();
+        Ok(Stream { frontend, all: self, outbox, arrived, queue, lone_writes })
     }
 }
 
@@ -87,6 +93,8 @@ pub(super) struct Stream {
     arrived: Vec<Bytes>,
     /// What is left of earlier ones, oldest first.
     queue: VecDeque<Queued>,
+    /// By channel.
+    lone_writes: BTreeMap<u64, LoneWrite>,
 }
 
 struct Queued {
@@ -108,7 +116,10 @@ impl Responder for Stream {
                         self.frontend.backend.keep_alive(caller.epoch.session, caller.client);
                     }
                     is_queued |= call.is_queued;
-                    if !call.is_queued && !self.pass_to_delegate(channel, &call) {
+                    if !call.is_queued
+                        && !self.pass_to_delegate(channel, &call)?
+                        && !self.try_lone_write(channel, body)?
+                    {
                         self.delegate(channel, &call)?;
                     }
                 }
@@ -158,7 +169,10 @@ impl Responder for Stream {
                 break;
             }
         }
-        Ok(self.outbox.notices.has_news(context) || !self.outbox.lock().batch.is_empty())
+        // First, so that a later outcome wakes it.
+        let has_news = self.outbox.notices.has_news(context);
+        self.finish_lone_writes()?;
+        Ok(has_news || !self.outbox.lock().batch.is_empty())
     }
 
     fn seal(&mut self, batch: &mut Vec<u8>) -> Result<(), Broken> {
@@ -168,6 +182,7 @@ impl Responder for Stream {
     fn is_settled(&self) -> bool {
         let contents = self.outbox.lock();
         self.queue.is_empty()
+            && self.lone_writes.is_empty()
             && contents.batch.is_empty()
             && contents.delegates.is_empty()
             && contents.questions.is_empty()
@@ -177,7 +192,8 @@ impl Responder for Stream {
     fn wind_down(&mut self) {
         self.arrived.clear();
         self.queue.clear();
-        self.outbox.lock().delegates.values().for_each(|(channel, _)| channel.wind_down());
+        self.outbox.wind_down();
+        self.lone_writes.values_mut().for_each(LoneWrite::withdraw);
     }
 
     fn queued_since(&self) -> Option<Instant> {
@@ -187,7 +203,7 @@ impl Responder for Stream {
 
 impl Stream {
     /// Returns how many bytes of the batch it has done with.
-    fn serve_queued(&self, batch: &[u8], allowance: &mut usize) -> Result<usize, Broken> {
+    fn serve_queued(&mut self, batch: &[u8], allowance: &mut usize) -> Result<usize, Broken> {
         let mut retirements = self.outbox.lock().retirements;
         let (mut moment, listings) =
             self.frontend.hub.at_moment(|_, it| Ok(it.listings.clone()))?;
@@ -208,7 +224,7 @@ impl Stream {
                 self.leave(channel);
             } else if kind == up::CALL
                 && let call @ Call { is_queued: true, .. } = Call::decode(body)?
-                && !self.pass_to_delegate(channel, &call)
+                && !self.pass_to_delegate(channel, &call)?
             {
                 // A delegate that has just retired may have shown its client a later state.
                 let latest = self.outbox.lock().retirements;
@@ -227,19 +243,35 @@ impl Stream {
 
     /// Says whether the channel has one. A client logs in only when all its calls have their answers,
     /// so a delegate with other credentials has nothing left to do.
-    fn pass_to_delegate(&self, channel: u64, call: &Call) -> bool {
+    fn pass_to_delegate(&mut self, channel: u64, call: &Call) -> Result<bool, Broken> {
+        self.adopt_lone_write(channel)?;
         let contents = self.outbox.lock();
         let known = contents.delegates.get(&channel).filter(|(it, _)| *it.caller == *call.caller);
-        known.inspect(|(it, _)| it.push(call.frame)).is_some()
+        Ok(known.inspect(|(it, _)| it.push(call.frame)).is_some())
     }
 
     fn delegate(&self, number: u64, call: &Call) -> Result<(), Broken> {
         let caller = Caller::decode(call.caller)?;
         let account = self.all.payers.open_account(caller.client, caller.has_certificate);
+        self.start_delegate(number, call, account, None).map(drop)
+    }
+
+    /// The call is a write that has been proposed, if somebody `waits` for it.
+    fn start_delegate(
+        &self,
+        number: u64,
+        call: &Call,
+        account: Account,
+        waits: Option<Waiter>,
+    ) -> Result<Mailbox, Broken> {
+        let caller = Caller::decode(call.caller)?;
         let channel = Arc::new(Channel::new(number, self.outbox.clone(), call.caller, &account));
         channel.push(call.frame);
+        let mailbox = Mailbox::of_delegate(channel.clone());
         let delegation = Delegation {
             channel: channel.clone(),
+            mailbox: mailbox.clone(),
+            adopted: waits,
             epoch: caller.epoch,
             credentials: caller.credentials()?,
             writes_before: call.writes_before,
@@ -261,10 +293,11 @@ impl Stream {
         let replaced = contents.delegates.insert(number, (channel, task));
         drop(contents);
         drop(replaced);
-        Ok(())
+        Ok(mailbox)
     }
 
-    fn leave(&self, channel: u64) {
+    fn leave(&mut self, channel: u64) {
+        self.lone_writes.remove(&channel);
         let mut contents = self.outbox.lock();
         let stopped = (contents.delegates.remove(&channel), contents.questions.remove(&channel));
         drop(contents);

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard};
 use stratum_host::Task;
@@ -12,6 +13,7 @@ use stratum_serving::stream::Broken;
 
 use super::channel::Channel;
 use crate::frontend::hub::{GATEWAY_LABEL, Hub, NoticeWriter, Rules, Subscribed, covers};
+use crate::frontend::mailbox::Outcome;
 use crate::frontend::records::{down, put};
 use crate::model::Zxid;
 
@@ -22,6 +24,9 @@ pub(in crate::frontend) struct Outbox {
     /// It wakes the stream's task for all other news too.
     pub(super) notices: Arc<hub::Mailbox<Rules>>,
     contents: Mutex<Contents>,
+    /// Of [lone writes](super::lone_writes), by channel.
+    outcomes: Mutex<Vec<(u64, Outcome)>>,
+    is_winding_down: AtomicBool,
 }
 
 #[derive(Default)]
@@ -54,7 +59,27 @@ impl Outbox {
             }
             None => put(&mut contents.batch, down::GAP, 0, &()),
         }
-        Self { notices, contents: Mutex::new(contents) }
+        let (outcomes, is_winding_down) = Default::default();
+        Self { notices, contents: Mutex::new(contents), outcomes, is_winding_down }
+    }
+
+    pub(super) fn add_outcome(&self, channel: u64, outcome: Outcome) {
+        self.outcomes.lock().push((channel, outcome));
+        self.notices.announce();
+    }
+
+    pub(super) fn take_outcomes(&self) -> Vec<(u64, Outcome)> {
+        std::mem::take(&mut self.outcomes.lock())
+    }
+
+    /// The writes that have yet to go to the log are left for the gateway's next replica.
+    pub(super) fn wind_down(&self) {
+        self.is_winding_down.store(true, Relaxed);
+        self.lock().delegates.values().for_each(|(channel, _)| channel.wake());
+    }
+
+    pub fn is_winding_down(&self) -> bool {
+        self.is_winding_down.load(Relaxed)
     }
 
     pub(super) fn lock(&self) -> MutexGuard<'_, Contents> {

@@ -105,6 +105,12 @@ impl Drop for StopServing {
 }
 
 impl Node {
+    /// For what the node itself holds, which must not keep it alive.
+    pub(crate) fn downgrade(&self) -> impl Fn() -> Option<Self> + Send + Sync + use<> {
+        let inner = Arc::downgrade(&self.0);
+        move || inner.upgrade().map(Self)
+    }
+
     /// Recovers what is on the disk, and waits for no other node, but for room if the disk is full.
     /// The node runs for as long as the task is kept.
     pub async fn start(host: Host, settings: Settings) -> io::Result<(Self, Task)> {
@@ -154,6 +160,8 @@ impl Node {
             started: watch::Sender::default(),
         }));
         node.remember_saved_map(saved_map);
+        let weak = Arc::downgrade(&node.0);
+        node.loglets().prefer_successors(move |log| Self(weak.upgrade()?).map().successor(log));
         // Made here, since the task may be stopped before it has ever run.
         let stop_serving = StopServing(node.clone());
         Ok((node.clone(), host.spawn(node.run(stop_serving))))

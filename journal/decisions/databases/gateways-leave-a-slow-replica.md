@@ -41,6 +41,7 @@ Eleven nodes and the referee on eight cores of a crowded machine, one run each. 
 All other failures are calls that the referee dropped, since it had too many in flight.
 
 **A wrong guess:** at first a gateway could return to its own zone's replica if that was remembered as no more than twice as slow as its present one. With all replicas starved it then went round in circles, which a simulation showed.
+And a replica that was cut off for half a second counted as slow, so gateways avoided it for a minute. A barrier that fails now clears the samples.
 
 ## What is left
 - It takes two to three seconds to leave a replica that has almost no CPU, since samples are slow there too.

@@ -559,7 +559,7 @@ fn a_slow_replica_leaves_its_backlog_to_the_next_and_no_write_is_in_doubt() {
 fn a_gateway_tries_no_replica_twice_while_all_are_starved() {
     simulate(async |cluster, mut client, _| {
         let calling = keep_calling(cluster, &mut client, 50);
-        assert!(while_starved(cluster, &[1, 2, 3], calling).await > MOMENT);
+        assert!(while_starved(cluster, &[1, 2, 3], calling).await > MOMENT / 5);
         assert!(cluster.sim.marked(PARTED) <= 2, "it moved {} times", cluster.sim.marked(PARTED));
     });
 }

@@ -66,9 +66,13 @@ impl Delay {
         self.samples.push_front(wait.max(std::mem::take(&mut self.queued)));
     }
 
-    /// For a replica that has no gateways, and so takes no samples.
+    pub fn has_queued(&self) -> bool {
+        !self.queued.is_zero()
+    }
+
     pub fn forget_samples(&mut self) {
         self.samples.clear();
+        self.queued = Duration::ZERO;
     }
 
     pub fn median(&self) -> Duration {

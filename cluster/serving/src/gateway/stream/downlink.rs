@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -147,11 +148,14 @@ impl<D: Database, U: Upstream> Downlinks<D, U> {
             let (due, reads) = (host.now() + SAMPLE_INTERVAL, replica.load().reads);
             host.sleep_until(due).await;
             let write_wait = replica.write_wait();
-            // It then shares their round.
-            if replica.load().reads != reads {
-                let _ = host.timeout(SAMPLE_WAIT_MAX, self.replica.read()).await;
+            // Only if there are reads, whose round it then shares, or calls that wait for one.
+            let is_read = replica.load().reads != reads || self.delay.lock().has_queued();
+            let barrier = OptionFuture::from(is_read.then(|| self.replica.read()));
+            match host.timeout(SAMPLE_WAIT_MAX, barrier).await {
+                // It is down, and will be as quick as ever once that is over.
+                Ok(Some(Err(_))) => self.delay.lock().forget_samples(),
+                _ => self.delay.lock().add_sample(write_wait.max(host.now() - due)),
             }
-            self.delay.lock().add_sample(write_wait.max(host.now() - due));
         }
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,7 @@ use stratum_types::LogId;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc;
 
+use super::delay::{Delay, Motive, SAMPLE_INTERVAL, SAMPLE_WAIT_MAX, SLOW};
 use super::offers::{Inquiry, Offer, Rate};
 use super::own_replica::Echo;
 use super::pipe::{Broken, Header, Pipe, records};
@@ -30,6 +32,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(30);
 const FRAMES_PER_TURN_MAX: usize = 64;
 /// Renewals that have not counted for this long are a reason to look for a better replica.
 const UNCONFIRMED_MAX: Duration = Duration::from_millis(1000);
+/// A slow replica still works off so much for a gateway that is parting.
+const BACKLOG_FINISHED_MAX: Duration = Duration::from_millis(100);
 const BEATS_KEPT_MAX: usize = 1024;
 
 /// What a protocol does at a replica for the gateways.
@@ -59,6 +63,15 @@ pub trait Responder: Send + 'static {
 
     /// Whether all that it has taken has its answer, in a batch that has been sealed.
     fn is_settled(&self) -> bool;
+
+    /// The gateway is parting, and sends again whatever gets no answer. So only the calls that it could not
+    /// repeat need be finished.
+    fn wind_down(&mut self) {}
+
+    /// When the oldest call came that waits in a queue of its own.
+    fn queued_since(&self) -> Option<Instant> {
+        None
+    }
 }
 
 /// Opens a tunnel.
@@ -77,14 +90,15 @@ struct Downlinks<D: Database, U> {
     replica: Handle<D>,
     upstream: Arc<U>,
     rate: Mutex<Rate>,
+    delay: Mutex<Delay>,
 }
 
 impl<D: Database> Served<D> {
     /// Serves gateways from this node's `replica`, until it is dropped.
     pub async fn serve_gateways(&self, replica: Handle<D>, upstream: Arc<impl Upstream>) {
         let (host, shard) = (self.host(), replica.replica().shard());
-        let all =
-            Arc::new(Downlinks { host: host.clone(), replica, upstream, rate: Mutex::default() });
+        let (rate, delay) = Default::default();
+        let all = Arc::new(Downlinks { host: host.clone(), replica, upstream, rate, delay });
         let (peers, (arrive, mut arrivals)) =
             (self.peers_for_streams(shard), mpsc::unbounded_channel());
         self.shared.local_streams.lock().insert(shard, arrive.clone());
@@ -97,12 +111,18 @@ impl<D: Database> Served<D> {
         let _echoes = peers.serve(|_, Echo, responder| responder.reply(&()));
         let open = host.metrics().labelled("database", D::NAME).labelled("shard", shard);
         let open = open.gauge("gateway_streams", "Gateways that this replica serves");
-        let mut streams = FuturesUnordered::new();
+        let (mut streams, mut sampling) = (FuturesUnordered::new(), None);
         loop {
             open.set(streams.len() as i64);
+            if streams.is_empty() {
+                sampling = None;
+                all.delay.lock().forget_samples();
+            } else if sampling.is_none() {
+                sampling = Some(host.spawn(all.clone().keep_sampling_delay()));
+            }
             tokio::select! {
                 biased;
-                Some(_) = streams.next() => {}
+                Some(_) = streams.next() => all.delay.lock().note_departure(host.now()),
                 Some(stream) = arrivals.recv() => streams.push(host.run(all.clone().serve(stream))),
             }
         }
@@ -121,11 +141,33 @@ impl<D: Database, U: Upstream> Downlinks<D, U> {
         self.host.timeout(PATIENCE, self.replica.read()).await.ok()?.ok().map(drop)
     }
 
-    async fn offer(&self, Inquiry { position, calls_per_second }: Inquiry) -> Option<Offer> {
+    /// A sample is the wait for a core, and then for a barrier or for a turn to write.
+    async fn keep_sampling_delay(self: Arc<Self>) {
+        let (host, replica) = (&self.host, self.replica.replica());
+        loop {
+            let (due, reads) = (host.now() + SAMPLE_INTERVAL, replica.load().reads);
+            host.sleep_until(due).await;
+            let write_wait = replica.write_wait();
+            // Only if there are reads, whose round it then shares, or calls that wait for one.
+            let is_read = replica.load().reads != reads || self.delay.lock().has_queued();
+            let barrier = OptionFuture::from(is_read.then(|| self.replica.read()));
+            match host.timeout(SAMPLE_WAIT_MAX, barrier).await {
+                // It is down, and will be as quick as ever once that is over.
+                Ok(Some(Err(_))) => self.delay.lock().forget_samples(),
+                _ => self.delay.lock().add_sample(write_wait.max(host.now() - due)),
+            }
+        }
+    }
+
+    async fn offer(&self, inquiry: Inquiry) -> Option<Offer> {
+        let Inquiry { position, calls_per_second, motive, delay_bound } = inquiry;
         self.replica.replica().readiness().new_clients.ok()?;
+        let is_quick =
+            self.delay.lock().welcomes(motive, delay_bound, calls_per_second, self.host.now());
+        (is_quick || motive == Motive::Need).then_some(())?;
         self.pass_barrier().await?;
         let has_room = self.is_fit() && self.rate.lock().reserve(calls_per_second, self.host.now());
-        Some(Offer { can_resume: self.upstream.can_resume(position), has_room })
+        Some(Offer { can_resume: self.upstream.can_resume(position), has_room, is_quick })
     }
 
     async fn serve(self: Arc<Self>, mut stream: Box<dyn Connection>) -> Result<(), Broken> {
@@ -221,5 +263,15 @@ impl<D: Database, U: Upstream> Downlink<'_, D, U> {
         }
         self.told.is_parting = !all.is_fit() || all.rate.lock().should_shed(now);
         self.owes_header = true;
+        let delay = &mut *all.delay.lock();
+        let queued = now - self.responder.queued_since().unwrap_or(now);
+        let backlog = queued.max(all.replica.replica().write_wait());
+        delay.note_queued(queued);
+        self.told.delay_millis = delay.median().as_millis().try_into().unwrap_or(u16::MAX);
+        // The gateway would not wait for all of a backlog, and the writes then under way would be in doubt.
+        if self.heard.is_parting && delay.median() >= SLOW && backlog >= BACKLOG_FINISHED_MAX {
+            all.host.mark("serving.stream_wound_down");
+            self.responder.wind_down();
+        }
     }
 }

@@ -185,3 +185,28 @@ fn rows_that_are_read_once_do_not_evict_those_that_are_read_often() {
         assert!(missed < 0.05, "{missed}");
     });
 }
+
+/// As a node's audits do, when they wait for each other during a flood.
+#[test]
+fn the_pool_keeps_to_its_bytes_however_many_old_snapshots_are_held() {
+    let sim = Sim::new(0);
+    sim.clone().run(async move {
+        // A node's proportions.
+        let (host, buffer_bytes, budget) = (sim.machine("n1").boot(), 512 << 10, 4 << 20);
+        let pool = BufferPool::new(buffer_bytes, budget - 2 * buffer_bytes);
+        let store = Buffered::sharing(host.clone(), cold_store(&host, "a"), &pool);
+        let (mut held, mut most) = (Vec::new(), 0);
+        for step in 0..2000_u32 {
+            let value = [step.to_be_bytes(); 150].concat();
+            write(&store, (0..20).map(|it| (20 * step + it) % 10_000), Some(&value));
+            most = most.max(pool.bytes());
+            if step >= 500 && step % 97 == 0 {
+                held.push((store.snapshot(), 20 * step % 10_000, value));
+            }
+        }
+        assert!(most < budget * 21 / 20, "{most} bytes");
+        for (snapshot, key, value) in held {
+            assert_eq!(snapshot.get(&key.to_be_bytes()), Ok(Some(value.into())));
+        }
+    });
+}

@@ -7,6 +7,7 @@
 mod by_request;
 mod eviction_order;
 mod id;
+mod ring;
 mod session_table;
 mod signature;
 mod window;

@@ -14,6 +14,14 @@ const CACHE_PER_INDEX: usize = 8;
 /// Whoever adds so many bytes to a full pool tries once more to evict. So nobody works for long
 /// where snapshots need most of the rows.
 const BYTES_AN_EVICTION: usize = 64;
+/// Buffers, and drained ones that old snapshots keep, have the room of so many of the full size.
+const BUFFERS_PINNED_MAX: usize = 6;
+/// A buffer takes this fraction at most of what old snapshots leave of that.
+const BUFFERS_IN_WHAT_IS_LEFT: usize = 4;
+/// But it is at least this fraction of the full size, or its files would be too many to merge.
+const BUFFER_SHRINKAGE_MAX: usize = 32;
+/// Cached rows keep this fraction of their room in any case. Else evictions would search in vain.
+const CACHE_SHRINKAGE_MAX: usize = 4;
 /// 2³² divided by the golden ratio. Its multiples spread evenly.
 const GOLDEN_STEP: u32 = 0x9e37_79b9;
 
@@ -21,7 +29,10 @@ const GOLDEN_STEP: u32 = 0x9e37_79b9;
 /// each buffer is full at an even share of that size. So they never hold over twice as much.
 ///
 /// Cached rows have `cache_bytes`, and whatever is unused of two buffers. So a drain frees no memory
-/// that the next buffer would have to fault in again. What old snapshots keep comes on top of that.
+/// that the next buffer would have to fault in again.
+///
+/// An old snapshot, such as an audit's, keeps the buffers of its time. Cached rows give way to those, and
+/// later buffers are the smaller the more is kept. So any number of snapshots fit, and none is cut short.
 #[derive(Clone)]
 pub struct BufferPool(Arc<Totals>);
 
@@ -97,7 +108,19 @@ impl BufferPool {
 
     pub(super) fn buffer_bytes_max(&self) -> usize {
         let share = self.share_of(self.0.buffer_bytes_max, self.0.buffered_bytes.load(Relaxed) / 2);
-        share.min(self.0.one_buffer_bytes_max.load(Relaxed))
+        share.min(self.0.one_buffer_bytes_max.load(Relaxed)).min(self.share_beside_snapshots())
+    }
+
+    fn share_beside_snapshots(&self) -> usize {
+        let Totals { buffer_bytes_max, pinned_bytes, buffered_bytes, .. } = &*self.0;
+        let kept = pinned_bytes.load(Relaxed).saturating_sub(buffered_bytes.load(Relaxed));
+        let left = buffer_bytes_max.saturating_mul(BUFFERS_PINNED_MAX).saturating_sub(kept);
+        (left / BUFFERS_IN_WHAT_IS_LEFT).max(buffer_bytes_max.div_ceil(BUFFER_SHRINKAGE_MAX))
+    }
+
+    pub fn debug(&self) -> String {
+        let t = &*self.0;
+        format!("rows {} index {} pinned {} buffered {} borrowed {}", t.row_bytes.load(Relaxed)>>20, t.index_bytes.load(Relaxed)>>20, t.pinned_bytes.load(Relaxed)>>20, t.buffered_bytes.load(Relaxed)>>20, t.borrowed_bytes.load(Relaxed)>>20)
     }
 
     pub(super) fn index_bytes_max(&self) -> usize {
@@ -127,10 +150,10 @@ impl BufferPool {
 
     fn is_too_full(&self) -> bool {
         let Totals { buffer_bytes_max, cache_bytes, borrowed_bytes, pinned_bytes, .. } = &*self.0;
-        let for_buffers = pinned_bytes.load(Relaxed).max(buffer_bytes_max.saturating_mul(2));
-        let room =
-            cache_bytes.saturating_add(for_buffers).saturating_add(borrowed_bytes.load(Relaxed));
-        self.bytes() > room.min(self.0.rows_bytes_max.load(Relaxed))
+        let own_bytes = cache_bytes.saturating_add(buffer_bytes_max.saturating_mul(2));
+        let room = own_bytes.saturating_add(borrowed_bytes.load(Relaxed));
+        let needed = pinned_bytes.load(Relaxed) + cache_bytes / CACHE_SHRINKAGE_MAX;
+        self.bytes() > room.max(needed).min(self.0.rows_bytes_max.load(Relaxed))
     }
 }
 

@@ -64,7 +64,7 @@ def puts(nodes: Cluster, rows: str, rate: str, seconds: float) -> list[str]:
 
 @contextmanager
 def one_shard(count: str, *tuning: str) -> Iterator[Cluster]:
-    with cluster(f"--nodes={count}", "--shards=1", "--tune=store_memory_mib=2048", *(f"--tune={it}" for it in tuning)) as nodes:
+    with cluster(f"--nodes={count}", "--shards=1", "--tune=store_memory_mib=" + __import__("os").environ.get("X_MEM", "2048"), *(f"--tune={it}" for it in tuning)) as nodes:
         try:
             yield nodes
         except BaseException:
@@ -122,7 +122,7 @@ def catch_up(rows: str = "2000000", rate: str = "250000", count: str = "5", pati
             load["phases"][0].update(seconds=seconds, rate=int(rate))
             file.write_text(json.dumps(load))
             command = [str(REFEREE / "run"), "load", str(file), f"--cluster={nodes.file}", "--promises-only"]
-            filled = float(rows)
+            filled = float(rows) / load["table"]["rows_per_partition"]
         else:
             fill(nodes, rows)
             command, filled = puts(nodes, rows, rate, seconds), read_puts(nodes.nodes[0]).puts

@@ -114,12 +114,12 @@ fn purge() {
 }
 
 impl Keeper {
-    /// It may grow by an eighth beyond where it may begin, so that one purge does not bring it back.
+    /// It may grow by a sixteenth beyond where it may begin, so that one purge does not bring it back.
     fn is_large(&self, bytes: usize) -> bool {
-        let (store_bytes, eighths) =
-            (self.stores.bytes(), if self.large.is_some() { 10 } else { 9 });
+        let (store_bytes, sixteenths) =
+            (self.stores.bytes(), if self.large.is_some() { 18 } else { 17 });
         store_bytes >= LARGE_STORE_BYTES_MIN
-            && (LARGE_BYTES..store_bytes / 8 * eighths).contains(&bytes)
+            && (LARGE_BYTES..store_bytes / 16 * sixteenths).contains(&bytes)
     }
 
     fn set_delay(&self) {

@@ -20,8 +20,9 @@ const EIGHTHS_LEFT_AVAILABLE: usize = 3;
 /// Between two looks a node takes this fraction of the rest at most, since others take theirs too.
 const GROWTH_SHARE: usize = 8;
 const LOOK_PAUSE: Duration = Duration::from_secs(1);
-/// Of the budget, this is left for the keys of write buffers, the log's cache, and the allocator's
-/// free memory. A budget of twice as much could not cover all that anyway, and leaves none.
+/// Of the budget, this is left for the log's cache and the allocator's free memory. As much as a write buffer
+/// is left for a flood: its buffers' keys, and the allocator's half-empty pages of large messages.
+/// A budget of twice this could not cover all that anyway, and leaves none.
 const OVERHEAD_BYTES: usize = 128 * MIB;
 /// A larger buffer would take too long to drain, or to replay after a restart.
 const BUFFER_BYTES_MAX: usize = 256 * MIB;
@@ -33,6 +34,7 @@ pub(super) struct StoreMemory {
     pub engine: RocksEngine,
     pub rows: BufferPool,
     assured_bytes: usize,
+    overhead_bytes: usize,
     /// If the budget follows it.
     machine: Option<MachineMemory>,
 }
@@ -46,19 +48,19 @@ impl StoreMemory {
         };
         let buffer = BUFFER_BYTES_MAX.min(budget / 8);
         let engine = RocksEngine::new(budget / 4).below_buffers_of(buffer);
-        let overhead = OVERHEAD_BYTES.min((budget / 2).saturating_sub(OVERHEAD_BYTES));
-        let rows = BufferPool::borrowing(budget / 8, budget / 2 - overhead, engine.spare_bytes());
+        let overhead_bytes = (OVERHEAD_BYTES + buffer).min((budget / 2).saturating_sub(OVERHEAD_BYTES));
+        let rows = BufferPool::borrowing(budget / 8, budget / 2 - overhead_bytes, engine.spare_bytes());
         // A shard's replicas take the same writes. With buffers alike, all would drain and merge at once.
         rows.limit_each_buffer(buffer - host.random() as usize % (buffer / BUFFER_SPREAD));
         if machine.is_some() {
             rows.limit_rows(assured_bytes);
         }
-        Self { engine, rows, assured_bytes, machine }
+        Self { engine, rows, assured_bytes, overhead_bytes, machine }
     }
 
     /// The part of the budget that the stores are assured of, or have grown into.
     pub fn bytes(&self) -> usize {
-        self.assured_bytes.max(self.rows.bytes() + self.engine.cache_bytes() + OVERHEAD_BYTES)
+        self.assured_bytes.max(self.rows.bytes() + self.engine.cache_bytes() + self.overhead_bytes)
     }
 
     pub async fn follow_machine(self, host: Host) {

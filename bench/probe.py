@@ -42,10 +42,10 @@ with one_shard(o['count']) as nodes:
         M=re.findall(r'^MEM (rss (\d+).*)$',text,re.M)
         if M and node is L: print(*( [m[0] for m in M[::int(o['metrics'])]] if o['metrics'] else [max(M,key=lambda m:int(m[1]))[0]]),sep='\n')
     for name,node,before in (('leader',L,t[0]),('follower',F,t[1])):
-        s=collections.Counter();c=collections.Counter();w=collections.Counter()
+        lo=[];s=collections.Counter();c=collections.Counter();w=collections.Counter()
         for k,(comm,cpu,wt) in threads(node).items():
-            b=before.get(k,(0,0,0)); s[comm]+=cpu-b[1];c[comm]+=1;w[comm]+=wt-b[2]
-        print(name,*(f'{k[:5]} {v/n*1e6:.1f}+{w[k]/n*1e6:.1f}' for k,v in s.most_common(4)))
+            b=before.get(k,(0,0,0)); s[comm]+=cpu-b[1];c[comm]+=1;w[comm]+=wt-b[2]; lo+=[(cpu-b[1])/dt]*(comm=='loop')
+        print(name,*(f'{k[:5]} {v/n*1e6:.1f}+{w[k]/n*1e6:.1f}' for k,v in s.most_common(4)),'loops',*(f'{x*100:.0f}' for x in sorted(lo)[::-1][:6]))
     for node,b in zip(nodes.nodes,h): print(*(f'{k[:3]}{v-b.get(k,0):.0f}' for k,v in seconds_held_back(node).items() if v-b.get(k,0)>.5),end='|')
     for x in ps:x.wait()
     out=f.communicate()[0].strip().splitlines(); print(out[-1][:150] if o['by']!='bench' else [' '.join(l.split()) for l in out if l.startswith(('write','server CPU'))]); print('peaks',*map(peak_mib,nodes.nodes))

@@ -64,7 +64,7 @@ def puts(nodes: Cluster, rows: str, rate: str, seconds: float) -> list[str]:
 
 @contextmanager
 def one_shard(count: str, *tuning: str) -> Iterator[Cluster]:
-    with cluster(f"--nodes={count}", "--shards=1", "--tune=store_memory_mib=" + __import__("os").environ.get("X_MEM", "2048"), *(f"--tune={it}" for it in tuning)) as nodes:
+    with cluster(f"--nodes={count}", "--shards=1", "--tune=store_memory_mib=2048", *(f"--tune={it}" for it in tuning)) as nodes:
         try:
             yield nodes
         except BaseException:

@@ -67,11 +67,6 @@ pub(super) async fn keep_purging(host: Host, budget: Budget, stores: StoreMemory
         let charging = host.timeout_at(host.next_tick(pause), budget.until_large_charge());
         let (is_charged, bytes) = (charging.await.is_ok(), private_bytes().unwrap_or(usize::MAX));
         huge_pages::take_up_if_grown(bytes);
-        if std::env::var("X_DEBUG").is_ok() {
-            #[allow(unsafe_code)]
-            let m = unsafe { libc::mallinfo2() };
-            eprintln!("MEM rss {} large {} {} glibc {} used {} clients {}", bytes >> 20, keeper.large.is_some(), keeper.stores.rows.debug(), (m.arena + m.hblkhd) >> 20, (m.uordblks + m.hblkhd) >> 20, budget.bytes() >> 20);
-        }
         if keeper.large.is_some() && host.now() >= collapse_due {
             collapse_due = host.now() + COLLAPSE_PERIOD;
             drop(host.unblock(huge_pages::collapse_small_pages));

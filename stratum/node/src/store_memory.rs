@@ -48,8 +48,10 @@ impl StoreMemory {
         };
         let buffer = BUFFER_BYTES_MAX.min(budget / 8);
         let engine = RocksEngine::new(budget / 4).below_buffers_of(buffer);
-        let overhead_bytes = (OVERHEAD_BYTES + buffer).min((budget / 2).saturating_sub(OVERHEAD_BYTES));
-        let rows = BufferPool::borrowing(budget / 8, budget / 2 - overhead_bytes, engine.spare_bytes());
+        let overhead_bytes =
+            (OVERHEAD_BYTES + buffer).min((budget / 2).saturating_sub(OVERHEAD_BYTES));
+        let rows =
+            BufferPool::borrowing(budget / 8, budget / 2 - overhead_bytes, engine.spare_bytes());
         // A shard's replicas take the same writes. With buffers alike, all would drain and merge at once.
         rows.limit_each_buffer(buffer - host.random() as usize % (buffer / BUFFER_SPREAD));
         if machine.is_some() {

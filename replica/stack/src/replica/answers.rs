@@ -1,6 +1,6 @@
 //! Outcomes on their way to those who proposed the commands, in order.
 //!
-//! To answer a command takes about as long as to apply it. So a player that is behind leaves that to a
+//! To answer a command takes about as long as to apply it. So the player leaves a large entry's answers to a
 //! clients' task, which runs beside it.
 
 use std::collections::VecDeque;

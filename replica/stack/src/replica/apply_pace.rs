@@ -50,10 +50,8 @@ impl ApplyPace {
 
     pub fn note_sent(&mut self, weight: usize, now: Instant) {
         let own_share = (self.own_bytes / self.bytes.max(1.0)).clamp(OWN_SHARE_MIN, 1.0);
-        static K: std::sync::LazyLock<[f64; 3]> = std::sync::LazyLock::new(|| [("X_FREE", 4.0), ("X_BUSY", BUSY_SHARE_MAX), ("X_DEBUG", 0.0)].map(|(k, d)| std::env::var(k).map_or(d, |v| v.parse().unwrap())));
-        let gap = self.time_to_play(weight).div_f64(own_share * K[1]);
-        let excess = self.lag.saturating_sub(Duration::from_secs_f64(K[0] / 1000.0));
-        if K[2] > 1.0 { eprintln!("SEND {} {weight} {own_share:.2} {} {}", (now - Instant::default()).as_micros(), self.time_to_play(weight).as_micros(), self.lag.as_micros()); }
+        let gap = self.time_to_play(weight).div_f64(own_share * BUSY_SHARE_MAX);
+        let excess = self.lag.saturating_sub(PLAYING_TIME);
         let stretch = STRETCH_MAX.min(1.0 + excess.div_duration_f64(LAG_THAT_DOUBLES_GAPS));
         self.played_by = self.played_by.max(now) + gap.min(GAP_MAX).mul_f64(stretch);
     }

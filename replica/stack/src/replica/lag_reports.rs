@@ -25,6 +25,10 @@ const REPORT_HOLDS_FOR: Duration = REPORT_INTERVAL.saturating_mul(4);
 /// One that lags much is short of CPU, and so reports seldom. Its word holds for as long as its lag, up to this.
 const REPORT_HOLDS_FOR_MAX: Duration = Duration::from_millis(250);
 
+/// A player that is fully used lags this much, since its entries come in bursts. The leader proposes most
+/// writes, and keeps it so. The others give way sooner, since they do not hear of the leader's lag.
+const LEADERS_UNHEEDED_LAG: Duration = PLAYING_TIME.saturating_mul(5);
+
 #[derive(Serialize, Deserialize)]
 struct Lagging(Duration);
 
@@ -60,7 +64,10 @@ impl Replica {
     pub(super) fn heed_lag(&self, now: Instant) {
         let (shared, lag) = (&self.shared, self.shared.lag.lock().at(now));
         let mut reports = shared.lag_reports.lock();
-        let heeded = lag.max(reports.of_majority(|| self.members().replicas.len(), now));
+        let mut heeded = lag.max(reports.of_majority(|| self.members().replicas.len(), now));
+        if heeded > PLAYING_TIME && self.members().leader == self.node() {
+            heeded = heeded.saturating_sub(LEADERS_UNHEEDED_LAG);
+        }
         let is_news = std::mem::replace(&mut reports.heeded, heeded) != heeded;
         let must_report = lag >= REPORTED_LAG_MIN && now >= reports.own_due;
         if must_report {

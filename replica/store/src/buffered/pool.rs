@@ -118,11 +118,6 @@ impl BufferPool {
         (left / BUFFERS_IN_WHAT_IS_LEFT).max(buffer_bytes_max.div_ceil(BUFFER_SHRINKAGE_MAX))
     }
 
-    pub fn debug(&self) -> String {
-        let t = &*self.0;
-        format!("rows {} index {} pinned {} buffered {} borrowed {}", t.row_bytes.load(Relaxed)>>20, t.index_bytes.load(Relaxed)>>20, t.pinned_bytes.load(Relaxed)>>20, t.buffered_bytes.load(Relaxed)>>20, t.borrowed_bytes.load(Relaxed)>>20)
-    }
-
     pub(super) fn index_bytes_max(&self) -> usize {
         self.share_of(self.0.cache_bytes / CACHE_PER_INDEX, self.0.index_bytes.load(Relaxed))
     }

@@ -16,6 +16,10 @@ use crate::refusal::Checked;
 const KEYS_LISTED_MAX: usize = 4096;
 /// Leaves most of a step for deleting them, however long they are.
 const BYTES_LISTED_MAX: usize = 1 << 20;
+/// A key is written four times as it is deleted, and full disks have the steps wait for their compactions.
+const BYTES_LISTED_ON_FULL_DISKS_MAX: usize = 64 << 10;
+/// Nothing paces the first step, and many leases may end at once.
+const BYTES_LISTED_FIRST_ON_FULL_DISKS_MAX: usize = 8 << 10;
 
 impl Edit<'_> {
     pub(super) fn grant(
@@ -67,7 +71,13 @@ impl Edit<'_> {
     /// further steps. From format 4 on those are hidden meanwhile, and have the same revision.
     pub(super) fn detach(&mut self, id: LeaseId, from: Bytes) -> Checked {
         let (mut keys, mut rest) = (Vec::new(), None);
-        let mut bytes_left = if self.txn.has(Feature::EndingStepsAreBounded) {
+        let is_paced = self.txn.is_disk_full() && self.txn.has(Feature::LeaseEndsArePaced);
+        let is_first_step = from.is_empty();
+        let mut bytes_left = if is_paced && is_first_step {
+            BYTES_LISTED_FIRST_ON_FULL_DISKS_MAX
+        } else if is_paced {
+            BYTES_LISTED_ON_FULL_DISKS_MAX
+        } else if self.txn.has(Feature::EndingStepsAreBounded) {
             BYTES_LISTED_MAX
         } else {
             usize::MAX
@@ -91,7 +101,6 @@ impl Edit<'_> {
                 self.change(key, Some(before), None);
             }
         }
-        let is_first_step = from.is_empty();
         match rest {
             None if is_first_step => {}
             None => {

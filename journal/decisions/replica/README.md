@@ -26,6 +26,7 @@
 - [Catching up as a pipeline](catching-up-as-a-pipeline.md) (replaced in part)
 - [Catching up without a throttle](catching-up-without-a-throttle.md)
 - [Catching up, measured](catching-up-measured.md)
+- [What bounds a flood](what-bounds-a-flood.md)
 - [Keeping the log by bytes](keeping-the-log-by-bytes.md)
 - [Time as the clocks showed it](time-as-the-clocks-showed-it.md) (replaced in part)
 - [Lifetimes with no poll before a write](lifetimes.md)

@@ -32,6 +32,7 @@
 - [Fewer rounds, and one write to a peer in a turn](fewer-rounds.md) (replaced in part)
 - [Cheaper writes, flushes and compactions](cheaper-flushes-and-compactions.md)
 - [Memory that is kept ready](memory-kept-ready.md)
+- [Memory in a flood](memory-in-a-flood.md)
 - [One run queue, and loops that come when they are needed](loops-on-demand.md) (replaced in part)
 - [Where a read waits, and why woken loops lose](where-a-read-waits.md)
 - [A pipelined get, from socket to reply](a-pipelined-get.md)

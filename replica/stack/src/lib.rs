@@ -51,14 +51,14 @@ pub use database::{
     Abort, Answer, Database, Description, decode_answer, digest_of, is_acceptance, split_note,
     with_note,
 };
-pub use directory::{Dataset, DatasetId, DatasetState, HashRange, Notes};
+pub use directory::{Dataset, DatasetId, DatasetState, HashRange, Notes, Operation};
 pub use entry::{Addressed, Entry, Passage, Tag};
 pub use errors::{Failure, FailureKind, Fault, Outcome};
 pub use feature::Feature;
 pub use feed::{Feed, Played};
 pub use handle::{Handle, Proposing};
 pub use held_view::HeldView;
-pub use holds::Holds;
+pub use holds::{Holds, RecordKey};
 pub use job_rows::JobRows;
 pub use keyspace::{Keyspace, Partition, RowKey};
 pub use layer::{Applied, Layer};
@@ -68,8 +68,8 @@ pub use proposal::{Proposal, ReplyTo};
 pub use query::{BriefReader, Slow};
 pub use readiness::{Ability, LogSymptoms, Readiness, ReplicaSymptoms, Symptoms};
 pub use replica::{
-    ByteCount, Condition, CostlyPace, Encoded, Format, Load, Rebuild, Replica, ReplicaState,
-    SnapshotCause, Status, StoredState, StuckEntry, Sweep,
+    ByteCount, Condition, CostlyPace, Encoded, Format, Load, Offline, Rebuild, Replica,
+    ReplicaState, SnapshotCause, Status, StoredState, StuckEntry, Sweep,
 };
 pub use review::Effect;
 pub use roles::{Roles, TimeNeed};

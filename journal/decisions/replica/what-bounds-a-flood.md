@@ -36,10 +36,10 @@ All rows have the sessions' groups. The cache held nine tenths of the rows.
 
 **An overload costs throughput.** Offered 250,000, the same build took 231,000 to 249,000. Offered 300,000, the leader refuses most, the referee sends them to the followers, and all that takes cores from apply.
 
-The sessions' groups were not timed apart on that machine. SESSIONS
+The sessions' groups were not timed apart on that machine. On a busy one, the search and the layer around it fell from 16 and 19% of apply's samples to 6%.
 
 With a tenth of gets and 330,000 offered, both changes gave 165,000 against 161,000, and **the leader lagged 741 ms against 134**. The followers proposed nearly all writes then, and they do not hear of its lag.
-So only the leader now has the free lag. Large entries are always answered aside, which needs no condition. FINAL
+So only the leader now has the free lag. Large entries are always answered aside, which needs no condition. **That last form was not timed on an idle machine.**
 
 ## Catching up
 The same build and machine, with both changes, and 250,000 offered. One run each.

@@ -22,11 +22,19 @@ The log's cache has 16 MiB, and clients' calls held under 25. Neither was the ca
 | cause | change | its own gain |
 | --- | --- | --- |
 | An audit's view keeps up to two write buffers, eight audits may wait, and all that came on top of the cache | Cached rows give way. A new buffer has at most a quarter of what old snapshots leave of six, so the sum converges | In the test, 16 snapshots took a pool to 3.3 times its budget, and now to under 1.05. In a node with 1,002 MiB pinned, rows stayed at 1,463 |
-| mimalloc gives each thread a page of 4 MiB for each of eleven sizes | Such blocks are rounded up to one of three sizes, or to a page of their own | PAGES |
+| mimalloc gives each thread a page of 4 MiB for each of eleven sizes | Such blocks are rounded up to one of three sizes, or to a page of their own | Those pages had 130 MiB, not 311 |
 | The budget left 128 MiB for all overhead | It leaves a write buffer's worth more | 256 MiB, and as much less cache |
 | A large node kept free memory up to 1.25 times its budget | 1.125 times | RSS had swung between 2,335 and 2,550 |
 
-PEAKS
+| the nodes' peaks in MiB, with a budget of 2,048; one run each | before | without the rounding | now |
+| --- | --- | --- | --- |
+| one node on five busy cores | 2,631 and 2,651 | | 2,426 |
+| three on twelve busy cores, with audits one after another | 2,641 to 2,676 | | 2,362 to 2,453 |
+| five on 32 idle cores, through a catch-up | 2,610 to 2,954 | 2,383 to 2,676 | |
+| the same, overloaded with puts and gets | | 2,544 to 2,953 | |
+| three with ten million rows, and a donor that is killed | 3,149 to 4,239 | 2,781 to 3,095 | |
+
+So the stores keep to their budget, but **the process has no hard bound**. On 32 cores it passed the documented 2,458 before the rounding, and was not measured after it.
 
 ## Options not taken
 - *Drop waiting audits when memory is short.* It mends one holder of snapshots, and fails verifications under load.

@@ -55,14 +55,15 @@ impl<T> ByRequest<T> {
         (group.members & bit != 0).then(|| &group.values[at])
     }
 
-    /// It must not have this request yet.
+    /// A request's first value stands.
     pub fn insert(&mut self, request: u64, value: T) {
         let group = self.groups.get_or_default(request / GROUP_NUMBERS);
         let (bit, at) = group.place(request);
-        assert_eq!(group.members & bit, 0, "request {request} has an answer already");
-        group.members |= bit;
-        group.values.insert(at, value);
-        self.len += 1;
+        if group.members & bit == 0 {
+            group.members |= bit;
+            group.values.insert(at, value);
+            self.len += 1;
+        }
     }
 
     pub fn lowest(&self) -> Option<u64> {
@@ -113,10 +114,8 @@ mod tests {
                 let request = (step + 2000 - below(lateness)) * spacing;
                 assert_eq!(map.get(request), plain.get(&request));
                 assert_eq!(map.get(u64::MAX), None);
-                plain.entry(request).or_insert_with(|| {
-                    map.insert(request, step);
-                    step
-                });
+                plain.entry(request).or_insert(step);
+                map.insert(request, step);
                 for _ in 0..if below(500) == 0 { below(800) } else { 0 } {
                     assert_eq!(map.pop_lowest(), plain.pop_first().map(|(_, value)| value));
                 }

@@ -82,7 +82,9 @@ impl PointIndex {
         name: &str,
     ) -> Result<bool, BackupError> {
         for number in SavedMap::list(&self.vault).await?.into_iter().rev() {
-            if SavedMap::read(&self.vault, number).await?.open_dataset(database, name).is_some() {
+            // One that is lost may have had it.
+            let map = unless_lost(SavedMap::read(&self.vault, number).await)?;
+            if map.is_none_or(|map| map.open_dataset(database, name).is_some()) {
                 return Ok(true);
             }
             self.last = number.saturating_sub(1);

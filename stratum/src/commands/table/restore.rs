@@ -89,10 +89,13 @@ impl Restore {
                 (table, Some(copying.map_err(|why| cluster.give_up(table, why))?))
             }
         };
+        let spinner = ProgressBar::new_spinner().with_message("building its indexes");
         let mut finish = || cluster.call::<bool>("finish", &(name, table, &settings));
         while !finish().map_err(|why| anyhow!("{why:#}\nIf {name:?} is unfinished, {ADVICE}."))? {
+            spinner.tick();
             std::thread::sleep(INDEX_CHECK_PAUSE);
         }
+        spinner.finish_and_clear();
         Ok(Restored { table: name, at, point: number, rows })
     }
 

@@ -48,3 +48,4 @@ It asks for four, and that each of those nodes has opened a second stream. What 
 
 `pipelined_sessions_see_one_history_in_order_through_faults` made one of three stores cold, and asserts that a cold read ran. Its faults are drawn from the simulation's random numbers, which shift with any change.
 Once the first fault cut that very node off before its first read, its gateway left, and would have returned only after the test's ten seconds. Now two stores are cold. The faults and the assertions are the same.
+A second reader (a model) finds it as strict, and notes that only one store still serves warm reads.

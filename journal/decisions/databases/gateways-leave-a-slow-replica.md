@@ -37,6 +37,7 @@ Eleven nodes and the referee on eight cores of a crowded machine, one run each. 
 | 60,000 a second, 4% | before | seconds, throughout | 495,248 | 0 | 0 |
 | | leaving, after the backlog | seconds, for three | 47,292 | 539 | 3 |
 | | leaving, without the backlog | the same | 26,139 | 0 | 2 |
+| 60,000 a second, 10% | all of it, in a plain build of 882d1703 | 1 to 1.5 s for two seconds, and then 36 ms at the median | 0 | 0 | 2 |
 
 All other failures are calls that the referee dropped, since it had too many in flight.
 

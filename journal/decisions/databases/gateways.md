@@ -52,4 +52,5 @@ kazoo's suite passes through a gateway. With 11 kills and pauses of its replica,
 ## What is not done
 - A client of a node with a replica was still served directly. [That has changed](../speed/connections-in-batches.md).
 - A gateway's connection is still a task of its own. Equal reads in one batch are not merged. A replica charges nobody for a gateway's subscriptions.
+- Gateways stayed with a slow replica. [That has changed](gateways-leave-a-slow-replica.md).
 - The rates at which a replica takes and sheds gateways are reasoned from the profile, and not tuned.

@@ -51,3 +51,4 @@
 - [A starved host](a-starved-host.md): no regression, and the rule for loops stays
 - [More polls, sliced apply, and a pace that knows its rate](polls-slices-and-the-pace.md), and what floods still miss
 - [Lone ZooKeeper calls](connections-in-batches.md): one route through gateways, and batches of connections that gained nothing
+- [The namespace at 225,000 calls a second, and through a deploy](the-namespace-at-its-floor.md)

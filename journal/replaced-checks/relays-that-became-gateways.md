@@ -43,3 +43,8 @@ A second reader (a model) finds the four scripts as strict, and the quota's test
 
 To set its scene, `moved_replica_drops_answers` asked for eight reconnections: a ZooKeeper and an etcd client at each of four nodes whose replica is moved away. ZooKeeper's now stay connected.
 It asks for four, and that each of those nodes has opened a second stream. What it asks of the writes and the sessions is the same. No independent reader has seen this yet.
+
+## A cold store that no gateway called
+
+`pipelined_sessions_see_one_history_in_order_through_faults` made one of three stores cold, and asserts that a cold read ran. Its faults are drawn from the simulation's random numbers, which shift with any change.
+Once the first fault cut that very node off before its first read, its gateway left, and would have returned only after the test's ten seconds. Now two stores are cold. The faults and the assertions are the same.

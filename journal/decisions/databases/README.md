@@ -8,6 +8,7 @@
 - [Global indexes](global-indexes.md)
 - [Going back, and names used twice](going-back-and-names-used-twice.md)
 - [JSON over HTTP, and the Python client](json-and-python.md)
+- [The Java client](java-client.md)
 - [The namespace in the store](the-namespace-in-the-store.md)
 - [Ordering and watches in the namespace](ordering-and-watches-in-the-namespace.md) (replaced in part)
 - [The key-value store](the-key-value-store.md)
@@ -20,5 +21,6 @@
 - [A Go client, and one suite of faults for every client](go-client.md)
 - [Storms and herds in the namespace](storms-and-herds.md)
 - [Gateways for ZooKeeper's clients](gateways.md)
+- [Gateways leave a slow replica](gateways-leave-a-slow-replica.md)
 - [Gateways for etcd's clients](etcd-gateways.md)
 - [Limits that sites raise, and other things that real programs need](what-sites-raise.md)

@@ -203,8 +203,11 @@ impl History {
 fn pipelined_sessions_see_one_history_in_order_through_faults() {
     simulate(async |cluster| {
         let (history, feed) = (History::default(), cluster.shard.database::<Namespace>(1).feed());
-        let store: &dyn std::any::Any = cluster.shard.store(3);
-        store.downcast_ref::<MemoryStore>().unwrap().make_cold();
+        // At two nodes, since the first fault may drive the gateways from one for the rest of the test.
+        for node in [2, 3] {
+            let store: &dyn std::any::Any = cluster.shard.store(node);
+            store.downcast_ref::<MemoryStore>().unwrap().make_cold();
+        }
         cluster.client(1).await.ok(create(TOP, PERSISTENT)).await;
         let recording = async {
             loop {

@@ -32,11 +32,13 @@ use stratum_types::Principal;
 
 use self::congestion::Congestion;
 pub(super) use self::delegate::Delegation;
+pub(super) use self::growth::Growth;
 pub(super) use self::local::LocalCalls;
 pub(super) use self::reads::Disk;
 use self::reads::SlowRead;
 pub(super) use self::remote::RemoteCalls;
 use self::watching::LeavingWatch;
+pub(super) use self::writes::in_order;
 use super::Frontend;
 use super::hangup::Hangup;
 use super::local::Local;
@@ -88,6 +90,9 @@ pub(super) trait Serve: Sized + Send + Sync + 'static {
     fn renew(this: &mut Connection<Self>);
 
     fn hear_ping(this: &mut Connection<Self>);
+
+    /// The client has asked to end its session, and may send nothing more.
+    fn hear_close(_: &mut Connection<Self>) {}
 
     fn note_request(_: &mut Connection<Self>, _: Kind) {}
 

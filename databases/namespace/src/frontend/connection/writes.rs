@@ -21,14 +21,16 @@ use stratum_stack::{Answer, Caller, Failure, FailureKind, View};
 use super::growth::Growth;
 use super::{Connection, ITEM_BYTES};
 use crate::Namespace;
+use crate::frontend::backend::Backend;
 use crate::frontend::hangup::Hangup;
 use crate::machine::{Command, Deferral, Rejection, Reply, Step, TtlQuota};
 use crate::model::acl::Credentials;
-use crate::model::{Code, SessionId, Zxid};
+use crate::model::{Code, ConnectionEpoch, SessionId, Zxid};
 use crate::protocol::{Request, Shape, Tagged, opcode, reply};
 use crate::tree::Session;
 
 const CLIENTS_TO_FILL_QUOTA: u64 = 4;
+const RENEWALS_PER_TIMEOUT: u32 = 8;
 
 const IN_FLIGHT_MAX: usize = 1024;
 const IN_FLIGHT_BYTES_MAX: usize = 2 << 20;
@@ -47,6 +49,9 @@ pub(super) struct Writes {
     /// What `first` was when they last were.
     last_retried: Option<u64>,
     growth: Growth,
+    is_next_proposed: bool,
+    pub has_close_behind: bool,
+    next_renewal: Option<BoxFuture<'static, ()>>,
 }
 
 struct Write {
@@ -69,6 +74,10 @@ impl Write {
         self.frame.len() > SMALL_BYTES_MAX
     }
 
+    fn deferral(&self) -> Option<Deferral> {
+        Deferral::in_failure(self.outcome.as_ref()?.as_ref().err()?)
+    }
+
     fn is_close(&self) -> bool {
         matches!(self.shape, Shape::Single(opcode::CLOSE_SESSION))
     }
@@ -88,8 +97,16 @@ impl Writes {
     }
 
     /// For a delegate, whose client has had so many answered.
-    pub fn go_on_from(&mut self, answered: u64) {
+    pub fn go_on_from(&mut self, answered: u64, adopted: Option<Caller>) {
         (self.first, self.growth) = (answered, Growth::UNKNOWN);
+        if let Some(caller) = adopted {
+            (self.caller, self.is_next_proposed) = (caller, true);
+        }
+    }
+
+    /// Those that still wait for their turn then fail.
+    pub fn withdraw(&mut self) {
+        self.caller = Caller::default();
     }
 
     pub fn is_growth_limited(&self) -> bool {
@@ -166,6 +183,10 @@ impl Writes {
     }
 }
 
+pub(in crate::frontend) fn in_order(epoch: ConnectionEpoch, sequence: u64) -> InOrder {
+    InOrder { session: epoch.session.number(), epoch: epoch.since.0.cast_unsigned(), sequence }
+}
+
 impl Connection<'_> {
     /// There must be room for it. A close has no `steps`.
     pub(super) fn write(
@@ -179,14 +200,17 @@ impl Connection<'_> {
         let write = Write { xid, shape, frame, credentials, outcome: None, was_early: false };
         self.calls.writes.bytes += write.bytes();
         self.calls.writes.in_flight.push_back(write);
-        self.propose(self.calls.writes.in_flight.len() - 1, steps);
+        match std::mem::take(&mut self.calls.writes.is_next_proposed) {
+            // Its outcome may be here already.
+            true => self.mailbox.notices.announce(),
+            false => self.propose(self.calls.writes.in_flight.len() - 1, steps),
+        }
     }
 
     /// Decodes the write's `steps` again if they are not at hand.
     fn propose(&mut self, index: usize, steps: Option<Vec<Step>>) {
         let (write, sequence) =
             (&mut self.calls.writes.in_flight[index], self.calls.writes.first + index as u64);
-        let (session, since) = (self.epoch.session.number(), self.epoch.since.0.cast_unsigned());
         let mailbox = self.mailbox.clone();
         (write.outcome, write.was_early) = (None, false);
         // A client may leave without waiting for the answer to its close.
@@ -210,7 +234,7 @@ impl Connection<'_> {
         (self.calls.pinned.propose(&command))
             .giving_way_above(if write.is_large() { 0 } else { usize::MAX })
             .waiting(&self.calls.writes.caller)
-            .with(InOrder { session, epoch: since, sequence })
+            .with(in_order(self.epoch, sequence))
             .then(move |outcome| {
                 mailbox.answer((sequence, outcome));
                 drop(lingering);
@@ -247,8 +271,7 @@ impl Connection<'_> {
         } else if self.calls.writes.in_flight.iter().all(|write| write.outcome.is_some()) {
             self.frontend.host().mark("namespace.overloaded");
             let first = &self.calls.writes.in_flight[0];
-            let failure = first.outcome.as_ref().and_then(|outcome| outcome.as_ref().err());
-            self.calls.writes.pause = Some(match failure.and_then(Deferral::in_failure) {
+            self.calls.writes.pause = Some(match first.deferral() {
                 Some(Deferral(session)) => self.until_cleared(session).boxed(),
                 None if first.was_early => std::future::ready(Ok(())).boxed(),
                 None => self.calls.pinned.until_disks_may_have_room().map(Ok).boxed(),
@@ -265,6 +288,21 @@ impl Connection<'_> {
         let pinned = self.calls.pinned.clone();
         let cleared = move |view: &View| Ok((!Session::is_ending(view, session)?).then_some(()));
         async move { pinned.read_until(cleared).await }
+    }
+
+    /// A client need not ping after its close. In ZooKeeper its earlier writes precede any expiry, so its
+    /// session must outlast their wait for another's end. A wait for room on the disks may never end.
+    pub(super) fn renew_while_close_waits(&mut self, context: &mut Context) {
+        let (writes, frontend) = (&mut self.calls.writes, self.frontend);
+        if writes.has_close_behind && writes.in_flight.front().and_then(Write::deferral).is_some() {
+            while writes.next_renewal.as_mut().is_none_or(|it| it.poll_unpin(context).is_ready()) {
+                frontend
+                    .backend
+                    .keep_alive(self.epoch.session, self.socket.account().client_name());
+                let interval = frontend.settings.session_timeout_min / RENEWALS_PER_TIMEOUT;
+                writes.next_renewal = Some(frontend.host().sleep(interval));
+            }
+        }
     }
 
     pub(super) fn retry_writes_when_due(&mut self, context: &mut Context) -> Result<(), Hangup> {

@@ -40,6 +40,8 @@ The sessions' groups were not timed apart on that machine. On a busy one, the se
 
 With a tenth of gets and 330,000 offered, both changes gave 165,000 against 161,000, and **the leader lagged 741 ms against 134**. The followers proposed nearly all writes then, and they do not hear of its lag.
 So only the leader now has the free lag. Large entries are always answered aside, which needs no condition. **That last form was not timed on an idle machine.**
+On 16 cores of a machine at a load of 68 to 200, three nodes of 882d1703 took 137,000, 123,000 and 93,000, in turn with 3c680dcc's 118,000, 148,000 and 132,000. Their threads waited for a core longer than they ran, so that shows no gain, and rules out no loss.
+882d1703 also ends apply batches early while the player does not lag, which the trial did not.
 
 ## Catching up
 The same build and machine, with both changes, and 250,000 offered. One run each.

@@ -33,6 +33,8 @@ The log's cache has 16 MiB, and clients' calls held under 25. Neither was the ca
 | five on 32 idle cores, through a catch-up | 2,610 to 2,954 | 2,383 to 2,676 | |
 | the same, overloaded with puts and gets | | 2,544 to 2,953 | |
 | three with ten million rows, and a donor that is killed | 3,149 to 4,239 | 2,781 to 3,095 | |
+| one on five busy cores, with 16 million rows of 16 B | 1.4 times, with empty rows | | 2,505 |
+| the same with a budget of 512, and three million rows of 600 B | 1,030 | | 975 |
 
 So the stores keep to their budget, but **the process has no hard bound**. On 32 cores it passed the documented 2,458 before the rounding, and was not measured after it.
 

@@ -32,6 +32,7 @@
 - [Fewer rounds, and one write to a peer in a turn](fewer-rounds.md) (replaced in part)
 - [Cheaper writes, flushes and compactions](cheaper-flushes-and-compactions.md)
 - [Memory that is kept ready](memory-kept-ready.md)
+- [Memory in a flood](memory-in-a-flood.md)
 - [One run queue, and loops that come when they are needed](loops-on-demand.md) (replaced in part)
 - [Where a read waits, and why woken loops lose](where-a-read-waits.md)
 - [A pipelined get, from socket to reply](a-pipelined-get.md)
@@ -47,4 +48,7 @@
 - [Herds and floods](herds-and-floods.md): crowds of watchers, turns for ports, and pacing by lag
 - [A profile-guided build](a-profile-guided-build.md)
 - [Fewer loops, and honest gaps between read rounds](fewer-loops-and-honest-gaps.md)
+- [A starved host](a-starved-host.md): no regression, and the rule for loops stays
+- [More polls, sliced apply, and a pace that knows its rate](polls-slices-and-the-pace.md), and what floods still miss
 - [Lone ZooKeeper calls](connections-in-batches.md): one route through gateways, and batches of connections that gained nothing
+- [The namespace at 225,000 calls a second, and through a deploy](the-namespace-at-its-floor.md)

@@ -2,14 +2,17 @@
 //!
 //! A parent of n children uses slots 0 to n − 1, and the last child moves into any slot that is
 //! freed. So a listing never steps over deleted keys, however many locks came and went before.
+//!
+//! A node's row names its slot, so a move rewrites that row with its data. A multi that has rewritten much
+//! notes each new slot in a row of its own instead. That lasts until the node next moves, or goes.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use stratum_stack::{Direction, Fault, Read, ReadAhead, Txn, View};
+use stratum_stack::{Direction, Fault, Feature, Read, ReadAhead, Txn, View};
 
-use super::{Key, Node, damaged, key, range_of_key, text};
+use super::{Key, Node, Totals, damaged, key, range_of_key, text};
 use crate::model::path;
 
 /// Single rows come from the cache, and a range must open every file.
@@ -20,6 +23,8 @@ const COUNTED_BYTES: usize = 16 << 10;
 const PREFETCHED_BYTES_MAX: usize = 1024;
 /// Reading ahead copies each name several times, and nothing meters that.
 const NAME_BYTES_READ_AHEAD_MAX: usize = 1024;
+/// Of the 32 MB that a command may write. It decides what an entry does, so a change needs a new format.
+const MOVED_BYTES_MAX: usize = 12 << 20;
 
 /// Both nodes must be saved afterwards.
 pub fn add(txn: &mut Txn, parent_path: &str, parent: &mut Node, name: &str, child: &mut Node) {
@@ -28,26 +33,47 @@ pub fn add(txn: &mut Txn, parent_path: &str, parent: &mut Node, name: &str, chil
     txn.put_joined(&slot_key(parent_path, child.slot), &[name.as_bytes()]);
 }
 
-/// The parent must be saved afterwards.
+/// The parent must be saved afterwards. `moved_bytes` counts the data that the command's moves have rewritten.
 pub fn remove(
     txn: &mut Txn,
-    parent_path: &str,
-    parent: &mut Node,
-    child: &Node,
+    (totals, moved_bytes): (&mut Totals, &mut usize),
+    (parent_path, parent): (&str, &mut Node),
+    (child_path, child): (&str, &Node),
 ) -> Result<(), Fault> {
+    let freed = take_slot_apart(txn, totals, child_path)?.unwrap_or(child.slot);
     parent.children =
         parent.children.checked_sub(1).ok_or_else(|| damaged("a child is unlisted"))?;
     let last = slot_key(parent_path, parent.children);
-    if child.slot != parent.children {
+    if freed != parent.children {
         let name = txn.get(&last)?.ok_or_else(empty_slot)?;
         let moved_path = path::join(parent_path, &text(name.clone())?);
-        let mut moved = Node::load_known(txn, &moved_path)?;
-        moved.slot = child.slot;
-        moved.save(txn, &moved_path);
-        txn.put(&slot_key(parent_path, child.slot), name);
+        if txn.has(Feature::MovedSlotsAreSetApart) && *moved_bytes >= MOVED_BYTES_MAX {
+            let apart = slot_apart_key(&moved_path);
+            totals.slots_apart += u64::from(txn.get(&apart)?.is_none());
+            txn.put_value(&apart, &freed);
+        } else {
+            take_slot_apart(txn, totals, &moved_path)?;
+            let mut moved = Node::load_known(txn, &moved_path)?;
+            *moved_bytes += moved.inline_bytes();
+            moved.slot = freed;
+            moved.save(txn, &moved_path);
+        }
+        txn.put(&slot_key(parent_path, freed), name);
     }
     txn.delete(&last);
     Ok(())
+}
+
+fn take_slot_apart(txn: &mut Txn, totals: &mut Totals, path: &str) -> Result<Option<u32>, Fault> {
+    if totals.slots_apart == 0 {
+        return Ok(None);
+    }
+    let slot = txn.get_value(&slot_apart_key(path))?;
+    if slot.is_some() {
+        txn.delete(&slot_apart_key(path));
+        totals.slots_apart -= 1;
+    }
+    Ok(slot)
 }
 
 /// For when all of the parent's later children go too, and it is then replaced.
@@ -138,6 +164,10 @@ pub fn count_descendants(store: &impl Read, path: &str, node: &Node) -> Result<u
 
 fn empty_slot() -> Fault {
     damaged("a child's slot is empty")
+}
+
+fn slot_apart_key(path: &str) -> Key {
+    key(&[b"m", path.as_bytes()])
 }
 
 fn slot_key(parent: &str, slot: u32) -> Key {

@@ -39,7 +39,7 @@ pub struct Node {
     pub created: (Zxid, WallTime),
     pub modified: (Zxid, WallTime),
     pub version: i32,
-    /// Its place among its parent's children.
+    /// Its place among its parent's children, unless that has [a row of its own](super::children).
     pub(super) slot: u32,
     pub(super) children: u32,
     /// How many children were ever made. It numbers sequential nodes, and wraps.
@@ -199,6 +199,10 @@ impl Node {
         if self.inline.len() > REWRITTEN_BYTES_MAX {
             txn.put(&data_key(path), std::mem::take(&mut self.inline));
         }
+    }
+
+    pub(super) fn inline_bytes(&self) -> usize {
+        self.inline.len()
     }
 
     pub fn child_count(&self) -> u32 {

@@ -73,6 +73,10 @@ impl Channel {
         self.delegate.wake();
     }
 
+    pub(super) fn wake(&self) {
+        self.delegate.wake();
+    }
+
     pub fn has_input(&self) -> bool {
         !self.state.lock().input.is_empty()
     }
@@ -95,7 +99,9 @@ impl Channel {
 
     pub(super) fn hang_up(&self, why: Hangup) {
         let mut contents = self.outbox.lock();
-        put(&mut contents.batch, down::HANG_UP, self.number, &why);
+        if !(why == Hangup::Unavailable && self.outbox.is_winding_down()) {
+            put(&mut contents.batch, down::HANG_UP, self.number, &why);
+        }
         let retired = self.remove_from(&mut contents);
         drop(contents);
         self.outbox.notices.announce();

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard};
 use stratum_host::Task;
@@ -12,6 +13,7 @@ use stratum_serving::stream::Broken;
 
 use super::channel::Channel;
 use crate::frontend::hub::{GATEWAY_LABEL, Hub, NoticeWriter, Rules, Subscribed, covers};
+use crate::frontend::mailbox::Outcome;
 use crate::frontend::records::{down, put};
 use crate::model::Zxid;
 
@@ -22,12 +24,15 @@ pub(in crate::frontend) struct Outbox {
     /// It wakes the stream's task for all other news too.
     pub(super) notices: Arc<hub::Mailbox<Rules>>,
     contents: Mutex<Contents>,
+    /// Of [lone writes](super::lone_writes), by channel.
+    outcomes: Mutex<Vec<(u64, Outcome)>>,
+    is_winding_down: AtomicBool,
 }
 
 #[derive(Default)]
 pub(super) struct Contents {
     pub batch: Vec<u8>,
-    writer: NoticeWriter,
+    pub writer: NoticeWriter,
     /// The gateway has been sent all up to here.
     told_until: Zxid,
     /// How many `WATCHED` it has been sent, and the last for each topic, until it has heard that.
@@ -54,7 +59,27 @@ impl Outbox {
             }
             None => put(&mut contents.batch, down::GAP, 0, &()),
         }
-        Self { notices, contents: Mutex::new(contents) }
+        let (outcomes, is_winding_down) = Default::default();
+        Self { notices, contents: Mutex::new(contents), outcomes, is_winding_down }
+    }
+
+    pub(super) fn add_outcome(&self, channel: u64, outcome: Outcome) {
+        self.outcomes.lock().push((channel, outcome));
+        self.notices.announce();
+    }
+
+    pub(super) fn take_outcomes(&self) -> Vec<(u64, Outcome)> {
+        std::mem::take(&mut self.outcomes.lock())
+    }
+
+    /// The writes that have yet to go to the log are left for the gateway's next replica.
+    pub(super) fn wind_down(&self) {
+        self.is_winding_down.store(true, Relaxed);
+        self.lock().delegates.values().for_each(|(channel, _)| channel.wake());
+    }
+
+    pub fn is_winding_down(&self) -> bool {
+        self.is_winding_down.load(Relaxed)
     }
 
     pub(super) fn lock(&self) -> MutexGuard<'_, Contents> {
@@ -97,7 +122,9 @@ impl Outbox {
     }
 
     fn move_notices(&self, contents: &mut Contents) -> Result<(), Broken> {
-        while let Some((_, posted)) = self.notices.take_one(|_| true, |_| false).or(Err(Broken))? {
+        while let Some((_, posted)) =
+            self.notices.take_one(|_, _| true, |_| false).or(Err(Broken))?
+        {
             contents.writer.put(&mut contents.batch, &posted);
         }
         Ok(())
@@ -108,7 +135,7 @@ impl Outbox {
         let admitted = hub.with_gateways(|zxid, history, _| {
             let contents = &mut *self.lock();
             self.move_notices(contents)?;
-            contents.writer = NoticeWriter::default();
+            contents.writer.end_batch(&mut contents.batch, &self.notices);
             let Contents { batch, told_until, waiting, .. } = contents;
             for dismissal in history.dismissals_after(*told_until).ok_or(Broken)? {
                 put(batch, down::DISMISSAL, 0, dismissal);

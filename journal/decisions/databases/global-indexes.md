@@ -76,6 +76,8 @@ These are floods on 20,000 rows and 12 cores of a busy machine, three for each b
 | the same, on a busier machine | 13.4, 14.0, 14.9 | 3.1 |
 | a look-up of one value that is like the turn's last is neither decoded nor checked again, which saves 7 allocations of 11 | 12.2, 12.2, 12.2 | 2.6 |
 
+On 32 quiet cores, with 50,000 rows, nine floods of 882d1703 took 9.7 to 10.7 µs a look-up and 3.5 to 3.7 a get, which is 2.8 to 2.9 gets.
+
 With a shared barrier the row may be read from an earlier state than its claim. That is still within the call, and the row counts only if it has the value, so no other row had it then.
 
 **To read the claim with no barrier, as a hint, was not built.** It would save a round trip. But once one shard has heard of a drop every value there is free, and the row's shard may not know, so the hint could give one row of two.

@@ -146,6 +146,20 @@ At 5,000 a second and Zipf 0.99, a hold of 12 ms meets about 2.4% of plain reads
 A view now has the IDs of its shard's records, where it had their count. The layer's own list may be ahead of the view, and may have dropped a record for a split that the view does not show yet.
 Scans of a table and look-ups still only wait, since they may meet many intents.
 
+## On a quiet machine
+The same machine and loads as in [the first figures](#figures), on another day, and so not in turn. Other changes to the serving path came between the two builds as well.
+
+| offered | 30d1e988 | 882d1703 |
+| --- | --- | --- |
+| 5,000 at Zipf 0.99, beside 200,000 plain calls: the gets' p99 | 10.1 to 10.8 ms | 9.8, 7.8, 7.9 |
+| 60,000 at Zipf 0.99 | 7,800 to 9,000 | 22,600, 23,100, 22,700 |
+| 80,000 with no skew | 57,100 to 58,100 | 68,200, in one run |
+
+**The simulation promised more than the processes kept.** With skew an overload takes 1,050 µs for each transaction that is done, against 350 without, so something that the simulation does not charge for still costs.
+It was not found. No function has over 4% of a profile on a crowded machine. The suspects are the refusals and reorderings, and that each change of a queue wakes all of its waiters, who each set a timer.
+
+Under `kestrel.json` the functions of transactions, conditions and global indexes had 91, 71 and 64 of about 210,000 samples. No build without the layer was timed, since runs differ by more than the 2% that it should show.
+
 ## What is left
 - Transactions of four or more parts that are offered three times too fast send three Prepares for each that counts.
 - 80,000 a second would take 32 cores for the servers alone. A repeat prepares before its session answers. Read-only transactions go through the log.

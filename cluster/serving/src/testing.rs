@@ -28,16 +28,14 @@ pub fn serve_among<D: Database>(
     Served::start(threads.clone(), peers, Arc::new(directory), budget)
 }
 
-/// Serves one dataset, which goes by any name and is spread over the shards of these replicas.
+/// Serves one dataset, which goes by any name, on a node that has these of its replicas.
 pub fn serve_spread<D: Database>(
     peers: &Peers,
-    id: DatasetId,
+    dataset: Dataset,
     replicas: Vec<Handle<D>>,
     hosts: Vec<NodeId>,
 ) -> Served<D> {
-    let shards = Vec::from_iter(replicas.iter().map(|it| it.replica().shard()));
-    let directory =
-        Fixed { replicas, dataset: Some(Arc::new(Dataset::spread(id, &shards))), hosts };
+    let directory = Fixed { replicas, dataset: Some(Arc::new(dataset)), hosts };
     Served::start(peers.host().clone(), peers, Arc::new(directory), Budget::default())
 }
 

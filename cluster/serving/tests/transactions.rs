@@ -15,14 +15,15 @@ use stratum_serving::testing::serve_spread;
 use stratum_serving::{Query, Served, Transacted};
 use stratum_stack::testing::FakeLog;
 use stratum_stack::{
-    Abort, Database, DatasetId, DiskQuota, FailureKind, Fault, Parts, Place, Read, Sharded,
-    Sharding, Stack, Txn, View,
+    Abort, Database, Dataset, DatasetId, DiskQuota, FailureKind, Fault, Parts, Place, Read,
+    Sharded, Sharding, Stack, Txn, View,
 };
 use stratum_store::MemoryStore;
 use stratum_types::{BootId, DiskId, Incarnation, LogId, NodeId};
 use tokio::sync::Semaphore;
 
 const DATASET: DatasetId = DatasetId(1);
+const SHARDS: [LogId; 2] = [LogId(1), LogId(2)];
 const LEADER: NodeId = NodeId(1);
 const FOLLOWER: NodeId = NodeId(2);
 const MILLISECOND: Duration = Duration::from_millis(1);
@@ -76,13 +77,12 @@ impl Query for Count {
     }
 }
 
-/// Each node has a replica of both shards.
+/// The leader serves both shards, and the follower only the second.
 struct Cluster {
     sim: Sim,
     logs: [FakeLog; 2],
     nodes: Vec<Served<Counters>>,
-    /// By node, and then by shard.
-    players: Vec<Task>,
+    _players: Vec<Task>,
 }
 
 impl Cluster {
@@ -102,7 +102,7 @@ impl Cluster {
                 Identity { cluster: "test".into(), node, incarnation, address: address(node) };
             let peers = Peers::start(host.clone(), identity, &address(node)).await.unwrap();
             (1..=size).map(NodeId).for_each(|other| peers.set_address(other, address(other)));
-            let replicas = (1..).map(LogId).zip(&logs).map(|(shard, log)| {
+            let replicas = SHARDS.into_iter().zip(&logs).map(|(shard, log)| {
                 let parts = Parts {
                     shard,
                     log: log.at(node),
@@ -116,13 +116,15 @@ impl Cluster {
                 players.push(player);
                 replica.database().unwrap()
             });
-            let served = serve_spread(&peers, DATASET, replicas.collect(), vec![LEADER]);
+            let replicas = replicas.skip(usize::from(node == FOLLOWER)).collect();
+            let served =
+                serve_spread(&peers, Dataset::spread(DATASET, &SHARDS), replicas, vec![LEADER]);
             nodes.push(served.answering::<Count>().transacting());
         }
         sim.sleep(Duration::from_secs(1)).await;
         nodes[0].transact(DECIDER + 1).and(HELD - 1).await.unwrap();
         sim.sleep(Duration::from_secs(1)).await;
-        Self { sim: sim.clone(), logs, nodes, players }
+        Self { sim: sim.clone(), logs, nodes, _players: players }
     }
 
     /// Gives one that holds [`HELD`], and whose Decide is on its way to the log.
@@ -161,21 +163,23 @@ fn a_read_passes_a_transaction_that_is_undecided_and_waits_for_one_that_was_answ
 
 #[test]
 fn a_replica_that_has_missed_a_finish_takes_no_forgotten_transaction_for_undecided() {
-    Cluster::run(2, async |mut cluster| {
-        // The follower must then ask the leader about the decider's shard.
-        drop(cluster.players.remove(2));
+    Cluster::run(2, async |cluster| {
+        // This opens the connection.
+        assert_eq!(cluster.nodes[1].read(Count(DECIDER)).await.unwrap(), 0);
         let (Cluster { sim, logs, .. }, transacting) =
             (&cluster, cluster.begin_transaction().await);
+        // Once the resolver has seen an intent, it forgets records promptly.
+        sim.sleep(600 * MILLISECOND).await;
         logs[1].delay_appends(LEADER);
         logs[0].land_appends(LEADER);
         transacting.await;
 
         // The read meets the intent, and its question is answered only after the Forget.
-        sim.delay(&FOLLOWER.to_string(), &LEADER.to_string(), 600 * MILLISECOND);
+        sim.delay(&FOLLOWER.to_string(), &LEADER.to_string(), 200 * MILLISECOND);
         let reading = cluster.begin_read().await;
         logs[1].set_cut_off(FOLLOWER, true);
         logs[1].land_appends(LEADER);
-        sim.sleep(Duration::from_millis(1500)).await;
+        sim.sleep(600 * MILLISECOND).await;
         logs[1].set_cut_off(FOLLOWER, false);
         assert_eq!(reading.await, 1);
     });
@@ -183,7 +187,7 @@ fn a_replica_that_has_missed_a_finish_takes_no_forgotten_transaction_for_undecid
 
 #[test]
 fn two_that_decide_where_the_other_holds_do_not_wait_out_their_patience() {
-    Cluster::run(1, async |Cluster { sim, nodes, players: _players, .. }| {
+    Cluster::run(1, async |Cluster { sim, nodes, _players, .. }| {
         let (began, transact) = (sim.elapsed(), |first, other| nodes[0].transact(first).and(other));
         let crossed = [transact(DECIDER, HELD), transact(HELD, DECIDER)];
         try_join_all(crossed.map(IntoFuture::into_future)).await.unwrap();
@@ -223,7 +227,7 @@ impl Load {
 
     /// Gives the shares of those that were offered that were done, that began again, and that decided in vain.
     fn offer_for_two_seconds(rate: usize, part_count: usize) -> [f64; 3] {
-        Cluster::run(1, async |Cluster { sim, logs, nodes, players: _players }| {
+        Cluster::run(1, async |Cluster { sim, logs, nodes, _players }| {
             let load =
                 Arc::new(Self { served: nodes[0].clone(), backing_off: Semaphore::new(2048) });
             let rank = || (0.6 * 2e7_f64.powf(sim.random() as f64 / u64::MAX as f64)).round();

@@ -10,8 +10,8 @@ Recording one key's deletion writes the key four times: as a change, a past vers
 In one run the store's files were listed each second. The deletion took them from 194 to 274 MB. RocksDB then merged all of them at once, which needs as much again, and ran out at 475 MB.
 
 ## Fix
-The jobs' driver paces every step by the rows that it has put, as it did a drop's by the rows that it named. A job whose last step put little goes on freely, so etcd's sweep
-is not held up by the deletion that it is to make room for. From format 8 a lease's steps on full disks take 64 KB of keys, and its first, which nothing paces, 8 KB.
+On full disks a lease's steps are `Job::Paced`, and so wait for the stores' compactions as a drop's do. etcd's sweep is not paced, so it is not held up by the deletion that it is to make room for.
+From format 8 a lease's steps on full disks take 64 KB of keys, and its first, which nothing paces, 8 KB.
 
 We had turned pacing down, since the history gains two copies of each key for the two that it loses. That was the wrong test: no net growth is enough, if merges run between the steps.
 And a compaction frees the puts' changes at once, which is a third of the store.
@@ -22,10 +22,12 @@ And a compaction frees the puts' changes at once, which is a third of the store.
 | before, 100 leases | 0, 17, 5 | 0.2 s |
 | first try, one lease | 47, 47, 47 | 2.3 s |
 | first try, 100 leases | 0, 0, 7 | not in 60 s |
-| now, one lease | 44, 44, 45 | 1.8 s |
-| now, 100 leases | 47, 48, 47 | 2.0 s |
+| second try, one lease | 44, 44, 45 | 1.8 s |
+| second try, 100 leases | 47, 48, 47 | 2.0 s |
 
-The first try held a job back only once it had shown itself heavy, and took 64 KB in the first step too. So each lease had two free steps. Now a job waits until it has shown itself light.
+The first try held a job back only once it had shown itself heavy, and took 64 KB in the first step too. So each lease had two free steps.
+In the second, every job waited until it had put few rows in a step. A tester found that this also paced the end of a ZooKeeper session, whose deletions rewrite their siblings: 8,000 nodes of 2 KB
+held their lock and their parent's readers for over 15 s, and not 0.3 (`zk_session_end_on_full_disks_holds_reads`). So the driver no longer guesses, and the database says. The steps and the pace are the second try's.
 
 ## Cost
 On full disks about 128 KB of keys are recorded a second, and watchers of those keys wait for the last. Tens of thousands of leases with one long key each are still not paced.

@@ -71,11 +71,10 @@ impl Edit<'_> {
     /// further steps. From format 4 on those are hidden meanwhile, and have the same revision.
     pub(super) fn detach(&mut self, id: LeaseId, from: Bytes) -> Checked {
         let (mut keys, mut rest) = (Vec::new(), None);
-        let is_paced = self.txn.is_disk_full() && self.txn.has(Feature::LeaseEndsArePaced);
         let is_first_step = from.is_empty();
-        let mut bytes_left = if is_paced && is_first_step {
+        let mut bytes_left = if self.is_paced() && is_first_step {
             BYTES_LISTED_FIRST_ON_FULL_DISKS_MAX
-        } else if is_paced {
+        } else if self.is_paced() {
             BYTES_LISTED_ON_FULL_DISKS_MAX
         } else if self.txn.has(Feature::EndingStepsAreBounded) {
             BYTES_LISTED_MAX
@@ -129,6 +128,14 @@ impl Edit<'_> {
     pub(super) fn detach_later(&mut self, id: LeaseId, from: Bytes) {
         let key = Bytes::copy_from_slice(&id.to_be_bytes());
         let command = Addressed::to::<Kv>(&Command::Detach { id, from });
+        if self.is_paced() {
+            let bytes = 2 * BYTES_LISTED_ON_FULL_DISKS_MAX;
+            return self.txn.ask(Job::Paced { key, step: command, bytes });
+        }
         Job::ask_for_next(self.txn, key, command);
+    }
+
+    fn is_paced(&self) -> bool {
+        self.txn.is_disk_full() && self.txn.has(Feature::LeaseEndsArePaced)
     }
 }

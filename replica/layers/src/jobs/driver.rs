@@ -9,7 +9,7 @@ use stratum_host::Instant;
 use stratum_stack::{Fault, JobRows, Read, Tag, View, after_prefix};
 use stratum_types::wire;
 
-use super::{Jobs, Record, Step, StepCost};
+use super::{Jobs, Record, Step};
 
 /// So jobs take a third of the player's time at most.
 const REST_PER_WORK: u32 = 2;
@@ -19,8 +19,6 @@ const LEADER_CHECK: Duration = Duration::from_millis(200);
 const IDLE_STEP_PAUSE: Duration = Duration::from_secs(1);
 /// Longer than a job waits for its turn.
 const OFFER_KEPT: Duration = Duration::from_secs(60);
-/// A step that adds less, as one that only deletes and saves its cursor does, is not held back by short disks.
-const ADDED_BYTES_FREE: usize = 48 << 10;
 
 /// This node's own, and no part of the replicated state. Keys are those of jobs' rows.
 #[derive(Default)]
@@ -30,14 +28,13 @@ struct Turns {
     last_jobs: BTreeMap<Bytes, Bytes>,
     /// The first row of each job's last step, and when that may be offered again.
     offered: BTreeMap<Bytes, (Bytes, Instant)>,
-    /// The jobs whose last step has neither named nor added many rows, and when that was.
-    light: BTreeMap<Bytes, Instant>,
-    /// Until then the disks have no room for a step of any other job.
+    /// Until then the disks have no room for a step that names rows, or is [paced](super::Job::Paced).
     short_until: Instant,
 }
 
 enum Found {
-    Step(Step),
+    /// With the bytes that it is said to write.
+    Step(Step, usize),
     OnlyPausedJobs,
     NoJob,
 }
@@ -54,7 +51,7 @@ impl Jobs {
             let found;
             (found, turns) = host.unblock(move || (jobs.find_step(view, &mut turns), turns)).await;
             match found {
-                Ok(Found::Step(step)) => self.take_step(step, &mut turns).await,
+                Ok(Found::Step(step, bytes)) => self.take_step(step, bytes, &mut turns).await,
                 Ok(Found::OnlyPausedJobs) => {
                     _ = host.timeout(LEADER_CHECK, self.until_new_job()).await
                 }
@@ -73,24 +70,21 @@ impl Jobs {
         self.context.host().sleep(REST_MIN).await;
     }
 
-    async fn take_step(&self, step: Step, turns: &mut Turns) {
+    async fn take_step(&self, step: Step, paced_bytes: usize, turns: &mut Turns) {
         let host = self.context.host();
         self.context.until_ready().await;
         if self.context.propose(&step).await.is_err() {
             return host.sleep(LEADER_CHECK).await;
         }
-        let (StepCost { took, added_bytes }, now) = (*self.last_step.lock(), host.now());
-        if added_bytes > ADDED_BYTES_FREE || step.rows.cursor().is_some() {
-            let pause = self.context.quota().pause_after(wire::size(&step) + added_bytes, now);
-            turns.short_until = now + pause;
-            turns.light.remove(&step.job);
-        } else {
-            turns.light.insert(step.job.clone(), now);
+        if paced_bytes > 0 || step.rows.cursor().is_some() {
+            let bytes = wire::size(&step) + paced_bytes;
+            turns.short_until = host.now() + self.context.quota().pause_after(bytes, host.now());
         }
         if let Some(first) = step.rows.cursor() {
-            turns.offered.insert(step.job, (first.clone(), now + IDLE_STEP_PAUSE));
+            turns.offered.insert(step.job, (first.clone(), host.now() + IDLE_STEP_PAUSE));
         }
-        host.sleep((took * REST_PER_WORK).clamp(REST_MIN, IDLE_STEP_PAUSE)).await;
+        let rest = *self.last_step_took.lock() * REST_PER_WORK;
+        host.sleep(rest.clamp(REST_MIN, IDLE_STEP_PAUSE)).await;
     }
 
     /// On a follower, every job counts as paused. *Slow.*
@@ -100,7 +94,7 @@ impl Jobs {
         } else if self.context.log().members().leader != self.context.me() {
             return Ok(Found::OnlyPausedJobs);
         }
-        let Some((job, Record { step, range, changed_at })) =
+        let Some((job, Record { step, range, changed_at, paced_bytes })) =
             turns.next(&view, self.context.host().now())?
         else {
             return Ok(Found::OnlyPausedJobs);
@@ -114,14 +108,13 @@ impl Jobs {
         if turns.offered.get(&job).is_some_and(|(first, _)| Some(first) == rows.cursor()) {
             rows.keep_first();
         }
-        Ok(Found::Step(Step { job, job_changed_at: changed_at, found_at, rows }))
+        Ok(Found::Step(Step { job, job_changed_at: changed_at, found_at, rows }, paced_bytes))
     }
 }
 
 impl Turns {
     fn next(&mut self, view: &View, now: Instant) -> Result<Option<(Bytes, Record)>, Fault> {
         self.offered.retain(|_, (_, until)| now < *until + OFFER_KEPT);
-        self.light.retain(|_, since| now < *since + OFFER_KEPT);
         let mut databases = databases_with_jobs(view)?;
         let served = databases.partition_point(|database| *database <= self.last_database);
         databases.rotate_left(served);
@@ -155,7 +148,7 @@ impl Turns {
 
     fn is_paused(&self, job: &Bytes, record: &Record, now: Instant) -> bool {
         let Some((cursor, _)) = &record.range else {
-            return now < self.short_until && !self.light.contains_key(job);
+            return record.paced_bytes > 0 && now < self.short_until;
         };
         now < self.short_until
             || self.offered.get(job).is_some_and(|(first, until)| first == cursor && now < *until)

@@ -39,6 +39,13 @@ pub enum Job {
         key: Bytes,
         step: Addressed,
     },
+    /// The same for a step that adds about so many `bytes`. While the disks are short it waits for
+    /// their compactions, as the steps of [`Over`](Self::Over) do. It needs the eighth format.
+    Paced {
+        key: Bytes,
+        step: Addressed,
+        bytes: usize,
+    },
     Cancel {
         key: Bytes,
     },
@@ -64,6 +71,8 @@ struct Record {
     /// From the cursor to the end. There is none for a [`Job::Next`].
     range: Option<(Bytes, Bytes)>,
     changed_at: Position,
+    /// Zero unless it is a [`Job::Paced`].
+    paced_bytes: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -77,26 +86,19 @@ pub struct Step {
     rows: JobRows,
 }
 
-#[derive(Clone, Copy, Default)]
-struct StepCost {
-    took: Duration,
-    /// Of the rows that it has put.
-    added_bytes: usize,
-}
-
 pub struct Jobs {
     context: Context<Self>,
     /// Whether the apply batch has added a job. The driver is woken once it can see that.
     has_new_job: AtomicBool,
     job_shown: Notify,
     /// This node's own, and no part of the replicated state.
-    last_step: Mutex<StepCost>,
+    last_step_took: Mutex<Duration>,
 }
 
 impl Jobs {
     pub fn new(context: Context<Self>) -> Self {
-        let (has_new_job, job_shown, last_step) = Default::default();
-        Self { context, has_new_job, job_shown, last_step }
+        let (has_new_job, job_shown, last_step_took) = Default::default();
+        Self { context, has_new_job, job_shown, last_step_took }
     }
 }
 
@@ -118,11 +120,9 @@ impl Layer for Jobs {
             self.context.host().mark("jobs.step_void");
             return rest.apply(txn);
         };
-        let (began, before) = (self.context.host().now(), txn.mark());
+        let began = self.context.host().now();
         let outcome = rest.revive(&record.step).apply_to_rows(txn, &mut rows)?;
-        let added = txn.writes_since(before).filter_map(|(key, it)| Some(key.len() + it?.len()));
-        *self.last_step.lock() =
-            StepCost { took: self.context.host().now() - began, added_bytes: added.sum() };
+        *self.last_step_took.lock() = self.context.host().now() - began;
         if outcome.as_ref().is_err_and(|why| why.kind == FailureKind::Held) {
             return rest.apply(txn);
         }
@@ -152,19 +152,23 @@ impl Layer for Jobs {
 impl Jobs {
     fn serve_asks(&self, txn: &mut LayerTxn) -> Result<(), Fault> {
         for (asker, job) in txn.take_asks() {
-            let (Job::Over { key, .. } | Job::Next { key, .. } | Job::Cancel { key }) = &job;
+            let (Job::Over { key, .. }
+            | Job::Next { key, .. }
+            | Job::Paced { key, .. }
+            | Job::Cancel { key }) = &job;
             let row = [&asker.bytes(), &key[..]].concat();
-            let (step, range) = match job {
+            let (step, range, paced_bytes) = match job {
                 Job::Over { .. } if txn.get(&row)?.is_some() => continue,
-                Job::Over { step, from, until, .. } => (step, Some((from, until))),
-                Job::Next { step, .. } => (step, None),
+                Job::Over { step, from, until, .. } => (step, Some((from, until)), 0),
+                Job::Next { step, .. } => (step, None, 0),
+                Job::Paced { step, bytes, .. } => (step, None, bytes),
                 Job::Cancel { .. } => {
                     txn.delete(&row);
                     continue;
                 }
             };
             let changed_at = txn.position();
-            txn.put_value(&row, &Record { step, range, changed_at });
+            txn.put_value(&row, &Record { step, range, changed_at, paced_bytes });
             self.has_new_job.store(true, Relaxed);
         }
         Ok(())

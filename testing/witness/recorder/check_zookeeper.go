@@ -84,7 +84,7 @@ func (c *zkChecker) checkOrder(o *Op, latest map[int64]*Op) {
 		latest[o.Session] = o
 	}
 	if o.WatchedAt != none {
-		c.expect("zk-watches", row.Version <= uint64(o.WatchedAt), "zk: a read showed a change before its watch fired", o)
+		c.expect("zk-watches", row.Version <= uint64(o.WatchedAt), "zk: a reply showed a change before its watch fired", o)
 	}
 }
 

@@ -84,7 +84,7 @@ type Op struct {
 	Session    int64 // Or the lease.
 	AliveUntil int64
 	IfVersion  int64 // Of a ZooKeeper write, or `none`.
-	WatchedAt  int64 // The version from which the reader had a watch that had not fired, or `none`.
+	WatchedAt  int64 // The version from which the session had a watch that had not fired, or `none`.
 	SettledAt  int64 // When a later request of an unanswered write's session was answered.
 	ClosedAt   int64
 	Children   int64

@@ -52,7 +52,7 @@ func (z *zkSession) get(o *Op, setsWatch bool) zkCall {
 	}}
 }
 
-func zkSet(o *Op) zkCall {
+func (z *zkSession) set(o *Op) zkCall {
 	data := fmt.Sprint(o.ID)
 	if oneIn(40) {
 		data += strings.Repeat(" ", 70_000) // Large writes take another queue.
@@ -61,6 +61,9 @@ func zkSet(o *Op) zkCall {
 		if zkAnswered(o, code) {
 			row := reply.takeStat(Row{Partition: o.Partition, Writer: o.ID})
 			o.Rows, o.Children = []Row{row}, row.Children
+			if version, ok := z.armed[o.Partition]; ok {
+				o.WatchedAt = int64(version)
+			}
 		}
 	}}
 }
@@ -103,7 +106,7 @@ func (z *zkSession) drawCall() (*Op, zkCall) {
 		if version, ok := lastVersions.Load(path); ok && choice == 0 {
 			o.IfVersion = version.(int64)
 		}
-		return o, zkSet(o)
+		return o, z.set(o)
 	case choice < 19:
 		o := z.begin("get", path)
 		return o, z.get(o, choice < 10)

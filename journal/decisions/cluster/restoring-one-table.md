@@ -50,6 +50,12 @@ The table's record is made with an `Operation` in its notes. Lookups by name ref
 - **A recovery** may lose loads that were acknowledged. The operation notes the last attempt at one, and does not open after another. ec261224 looked for a leap of
   10<sup>12</sup> in the versions, but a floor that follows the clock leaps by less.
 
+## The point before a drop
+
+A tester dropped a table and restored it at once. It came back from an older point, without its last writes and without a warning. The drop's point was only in the taker's memory until
+the next `--ship-every`, and was lost for good if that node died. A drop now has its point stored, as `backup wait` does, and the command no longer settles for an earlier point unasked.
+A drop still goes on after a second without one, since an archive that is down must not keep a full disk from being freed.
+
 ## Instances
 
 The plan was to move instances' restores onto the same `Operation`, and so to mend two known issues. Neither turned out to need it.

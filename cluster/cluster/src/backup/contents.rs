@@ -92,6 +92,11 @@ impl Contents {
         Ok(windows)
     }
 
+    /// The number of the point that would be the latest, if it were whole.
+    pub async fn last_point(&self) -> Result<Option<u64>, BackupError> {
+        self.points.last_number().await
+    }
+
     /// Every point, whether or not it is whole.
     pub async fn points(&self) -> Result<Vec<SavedPoint>, BackupError> {
         let reading =

@@ -92,6 +92,15 @@ impl PointIndex {
         Ok(false)
     }
 
+    /// The number of the last point that has what is wanted, whether or not it can be restored.
+    pub async fn last_number(&self) -> Result<Option<u64>, BackupError> {
+        let Some(&batch) = self.batches.iter().rfind(|it| it.first <= self.last) else {
+            return Ok(None);
+        };
+        let numbers = self.points_of(batch).await?.into_iter().map(|point| point.number);
+        Ok(numbers.filter(|&number| number <= self.last).max())
+    }
+
     /// It has the newest rights. It is an error if that is lost, and there is none before the first point.
     pub async fn newest_map(&self) -> Option<Result<SavedMap, BackupError>> {
         let newest = self.newest?;

@@ -14,7 +14,7 @@ use super::plan::{PLAN, PlanRecord};
 use super::point_index::PointIndex;
 use super::points::{Ends, PRINTED, SavedPoint};
 use super::saved_map::SavedMap;
-use super::taking::{StorePoint, TakePoint};
+use super::taking::StorePoint;
 use crate::admin::unavailable;
 use crate::{AdminError, Node};
 
@@ -168,7 +168,7 @@ impl Node {
     async fn store_point(&self) -> Result<SavedPoint, AdminError> {
         let taker =
             self.meta().leader().ok_or_else(|| unavailable("the MetaStore has no leader"))?;
-        let stored = self.peers().call(taker, &StorePoint, STORE_WAIT).await;
+        let stored = self.peers().call(taker, &StorePoint { is_for_drop: false }, STORE_WAIT).await;
         stored
             .map_err(|why| unavailable(format!("no restore point is being taken: {why}")))?
             .map_err(unavailable)
@@ -181,13 +181,13 @@ impl Node {
             && record.is_ok_and(|it| it.is_some_and(|it| it.plan.is_some()))
     }
 
-    /// So that a backup has a table as it was just before its drop.
+    /// So that a backup has a table as it was just before its drop. The point is stored at once, since no later one has the table.
     pub(crate) async fn take_point_before_drop(&self) {
         if let Some(taker) = self.meta().leader()
             && self.takes_points()
         {
-            let _the_last_point_is_a_second_old =
-                self.peers().call(taker, &TakePoint, TABLE_DROP_WAIT).await;
+            let _otherwise_an_earlier_point_must_do =
+                self.peers().call(taker, &StorePoint { is_for_drop: true }, TABLE_DROP_WAIT).await;
         }
     }
 

@@ -89,6 +89,10 @@ impl Moment {
         Ok(chosen)
     }
 
+    pub fn is_latest(&self) -> bool {
+        self.at.is_none() && self.point.is_none()
+    }
+
     pub fn read(&self) -> anyhow::Result<Contents> {
         Ok(self.place.read()?.allowing_behind(self.allow_behind))
     }

@@ -4,14 +4,15 @@
 //! a new table. That stays closed until it has all of them, and has built its indexes.
 
 use std::collections::BTreeSet;
+use std::io::stderr;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use stratum_cluster::backup::Restorable;
+use stratum_cluster::backup::{Contents, Restorable, Wanted};
 use stratum_stack::{Database, Dataset, DatasetId};
 use stratum_table::{SavedRow, Table};
 use stratum_types::wire;
@@ -26,7 +27,8 @@ use crate::node::table_restores::{Beginning, Vacancy};
 
 const BATCH_BYTES: usize = 1 << 20;
 const BATCH_ROWS_MAX: usize = 4096;
-const INDEX_CHECK_PAUSE: Duration = Duration::from_millis(200);
+const SHIPPING_WAIT: Duration = Duration::from_secs(10);
+const CHECK_PAUSE: Duration = Duration::from_millis(200);
 const ADVICE: &str = "run this again, or drop the unfinished table";
 
 #[derive(clap::Args)]
@@ -93,16 +95,18 @@ impl Restore {
         let mut finish = || cluster.call::<bool>("finish", &(name, table, &settings));
         while !finish().map_err(|why| anyhow!("{why:#}\nIf {name:?} is unfinished, {ADVICE}."))? {
             spinner.tick();
-            std::thread::sleep(INDEX_CHECK_PAUSE);
+            std::thread::sleep(CHECK_PAUSE);
         }
         spinner.finish_and_clear();
         Ok(Restored { table: name, at, point: number, rows })
     }
 
     fn choose_point(&self, target: &Target) -> anyhow::Result<(Restorable, u64)> {
-        let contents = self.moment.read()?;
-        let contents = runtime()?.block_on(contents.of_dataset(Table::NAME, &self.table))?;
-        let point = self.moment.choose(&contents, self.consent.yes, &mut std::io::stderr())?;
+        let contents = self.read_backup()?;
+        let point = match self.moment.is_latest() {
+            true => self.last_point(contents)?,
+            false => self.moment.choose(&contents, self.consent.yes, &mut stderr())?,
+        };
         let number = point.point.context(
             "the backup took no restore points then, since that was before format 8; use `stratum \
              restore --dir` for a copy of the whole cluster",
@@ -113,6 +117,37 @@ impl Restore {
              read the copy; restore it into a cluster with TLS, or give --insecure"
         );
         Ok((point, number))
+    }
+
+    fn read_backup(&self) -> anyhow::Result<Contents> {
+        Ok(runtime()?.block_on(self.moment.read()?.of_dataset(Table::NAME, &self.table))?)
+    }
+
+    /// After a drop, only the last point that has the table has all of its writes. Its logs may still be on their way.
+    fn last_point(&self, mut contents: Contents) -> anyhow::Result<Restorable> {
+        let (runtime, began) = (runtime()?, Instant::now());
+        let last = runtime.block_on(contents.last_point())?;
+        let is_shipped = |contents: &Contents| {
+            runtime.block_on(contents.choose(Wanted::Latest)).is_ok_and(|it| it.point >= last)
+        };
+        while !is_shipped(&contents) && began.elapsed() < SHIPPING_WAIT {
+            std::thread::sleep(CHECK_PAUSE);
+            contents = self.read_backup()?;
+        }
+        let point = self.moment.choose(&contents, false, &mut stderr())?;
+        if let Some(last) = last.filter(|_| point.point < last) {
+            let why = format!(
+                "point {last} is the last that has {:?}, and is not whole. The one of {} is, but may lack later writes",
+                self.table,
+                shown(point.time)
+            );
+            ensure!(
+                self.consent.yes,
+                "{why}. Pass --yes to take it, or see `stratum backup status` and try again"
+            );
+            eprintln!("Note: {why}.");
+        }
+        Ok(point)
     }
 }
 

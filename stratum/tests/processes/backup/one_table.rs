@@ -125,7 +125,7 @@ fn a_table_comes_back_with_its_indexes_and_only_missing_rows_are_copied_from_it(
 
     site.run("drop hosts --yes");
     wait(&site.cluster);
-    site.run("restore hosts BACKUP");
+    site.run("restore hosts BACKUP --yes");
     assert!(site.run("lookup hosts ip=new").contains("host51"));
     eventually(|| site.cluster.verify()).unwrap();
 }
@@ -144,7 +144,7 @@ fn a_taken_name_a_time_that_is_lacking_and_a_damaged_backup_change_nothing() {
         "there was no table",
     );
     site.assert_refuses("restore hsots BACKUP", "no restore point in it has a table \"hsots\"");
-    site.assert_refuses("restore hosts BACKUP --to a --shards 9999", "shards or fewer");
+    site.assert_refuses("restore hosts BACKUP --to a --yes --shards 9999", "shards or fewer");
 
     printed(&site.cluster, &words("backup stop"));
     for (path, bytes) in files_in(site.backup.path()) {
@@ -152,7 +152,7 @@ fn a_taken_name_a_time_that_is_lacking_and_a_damaged_backup_change_nothing() {
             fs::write(path, &bytes[1..]).unwrap();
         }
     }
-    site.assert_refuses("restore hosts BACKUP --to a", "Nothing was restored");
+    site.assert_refuses("restore hosts BACKUP --to a --yes", "Nothing was restored");
     assert_eq!(site.run("list"), "hosts\n");
 }
 
@@ -185,7 +185,7 @@ fn a_restore_that_is_cut_short_serves_nobody_and_cannot_touch_its_successor() {
     let findings = || format!("{:?}", eventually(|| site.cluster.status()).unwrap().findings);
     assert!(findings().contains("a restore that stopped"));
 
-    site.run("restore hosts BACKUP --to old");
+    site.run("restore hosts BACKUP --to old --yes");
     assert!(!findings().contains("restore"));
     let no_rows: &[SavedRow] = &[];
     assert!(site.step("load", &(id, no_rows)).unwrap_err().contains("dropped meanwhile"));

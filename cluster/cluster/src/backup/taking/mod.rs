@@ -45,7 +45,9 @@ const LEADER_CHECK: Duration = Duration::from_millis(250);
 
 /// Has a point taken and stored at once, with its logs.
 #[derive(Serialize, Deserialize)]
-pub(super) struct StorePoint;
+pub(super) struct StorePoint {
+    pub is_for_drop: bool,
+}
 
 impl Message for StorePoint {
     const NAME: &'static str = "backup.store_point";
@@ -55,23 +57,10 @@ impl Request for StorePoint {
     type Reply = Result<SavedPoint, String>;
 }
 
-/// Has a point taken at once, to be stored with the others.
-#[derive(Serialize, Deserialize)]
-pub(super) struct TakePoint;
-
-impl Message for TakePoint {
-    const NAME: &'static str = "backup.take_point";
-}
-
-impl Request for TakePoint {
-    type Reply = ();
-}
-
 #[derive(Default)]
 struct Askers {
     to_store: Vec<Responder<StorePoint>>,
-    to_take: Vec<Responder<TakePoint>>,
-    last_to_take: Option<Instant>,
+    last_drop: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -124,10 +113,7 @@ impl Backups {
         unstored.begin_term(host.now());
         loop {
             let began = host.now();
-            let (to_store, to_take) = {
-                let askers = &mut *requests.askers.lock();
-                (std::mem::take(&mut askers.to_store), std::mem::take(&mut askers.to_take))
-            };
+            let to_store = std::mem::take(&mut requests.askers.lock().to_store);
             let shipping = match (to_store.is_empty(), began >= round_due) {
                 (false, _) => Shipping::Awaited,
                 (true, true) => Shipping::Due,
@@ -139,7 +125,6 @@ impl Backups {
             let delay =
                 unstored.since_complete(began).saturating_sub(schedule.ship_every + INTERVAL_MAX);
             let (taken, asked_for) = taker.take(patience, shipping, delay).await;
-            to_take.into_iter().for_each(|asker| asker.reply(&()));
             match taken {
                 Ok(taken) => {
                     was_complete = taken.as_ref().is_none_or(Taken::is_complete);
@@ -172,25 +157,19 @@ impl Backups {
         }
     }
 
-    fn serve_requests(&self, requests: &Arc<Requests>) -> [Handler; 2] {
-        let (for_storing, for_taking) = (requests.clone(), requests.clone());
-        let node = self.node.clone();
-        let storing = self.node.peers().serve(move |_, StorePoint, asker| {
-            for_storing.askers.lock().to_store.push(asker);
-            for_storing.came.notify_one();
-        });
-        let taking = self.node.peers().serve(move |_, TakePoint, asker| {
+    fn serve_requests(&self, requests: &Arc<Requests>) -> Handler {
+        let (requests, node) = (requests.clone(), self.node.clone());
+        self.node.peers().serve(move |_, StorePoint { is_for_drop }, asker| {
             let datasets: usize = node.map().datasets.values().map(|by_name| by_name.len()).sum();
-            let (askers, host) = (&mut *for_taking.askers.lock(), node.host());
-            if datasets > DATASETS_FOR_EACH_DROP_MAX
-                && askers.last_to_take.is_some_and(|last| host.now() - last < INTERVAL)
-            {
-                return asker.reply(&());
+            let (askers, now) = (&mut *requests.askers.lock(), node.host().now());
+            if is_for_drop && datasets > DATASETS_FOR_EACH_DROP_MAX {
+                if askers.last_drop.is_some_and(|last| now - last < INTERVAL) {
+                    return asker.reply(&Err("another drop has just had a point".into()));
+                }
+                askers.last_drop = Some(now);
             }
-            askers.last_to_take = Some(host.now());
-            askers.to_take.push(asker);
-            for_taking.came.notify_one();
-        });
-        [storing, taking]
+            askers.to_store.push(asker);
+            requests.came.notify_one();
+        })
     }
 }

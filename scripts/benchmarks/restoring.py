@@ -35,10 +35,10 @@ def p99_of(seconds: list[Json]) -> str:
     return f"r {statistics.median(reads):.1f}, worst {max(reads):.1f}; w {statistics.median(writes):.1f}, worst {max(writes):.1f}"
 
 
-def table_restore(rate: str = "225000", rows: str = "1700000", seconds: str = "100") -> None:
+def table_restore(rate: str = "225000", rows: str = "1700000", seconds: str = "100", count: str = "5") -> None:
     """kestrel.json at that rate, while a table with an index is restored. Gives the median and the worst second's p99."""
     subprocess.run([REFEREE / "run", "--help"], capture_output=True)  # It is built now, so that its clock starts with ours.
-    with cluster() as nodes, tempfile.TemporaryDirectory() as archive, ThreadPoolExecutor() as pool:
+    with cluster(f"--nodes={count}") as nodes, tempfile.TemporaryDirectory() as archive, ThreadPoolExecutor() as pool:
         fill(nodes, int(rows))
         run(nodes, "backup", "start", archive)
         moment = run(nodes, "backup", "wait", "--timeout=5m")

@@ -56,6 +56,17 @@ A tester dropped a table and restored it at once. It came back from an older poi
 the next `--ship-every`, and was lost for good if that node died. A drop now has its point stored, as `backup wait` does, and the command no longer settles for an earlier point unasked.
 A drop still goes on after a second without one, since an archive that is down must not keep a full disk from being freed.
 
+## Measured
+
+`scripts/benchmark table_restore` restores 1.7 million rows of 600 B, with one index, beside `kestrel.json`. Each cell is the median, and then the worst, of the seconds' p99, in ms.
+
+| one run of each | the restore took | reads before | reads during | writes before | writes during |
+| --- | --- | --- | --- | --- | --- |
+| 882d1703, three nodes, 100,000 calls a second, data in memory, on 16 cores of a machine with a load of about 100 | 90 s | 14.1, 21 | 16.1, 66 | 19.6, 27 | 21.5, 79 |
+
+That machine missed the limits with no restore, so the run does not show that twice the limits hold. In its fifteen quiet seconds, all within the restore, the p99 were 3 to 5 ms and 7 to 8 ms.
+With five nodes the 24 GB of that file system filled up. The restore then said so, and dropped its table. The command's memory peaked at 940 MiB in one such run.
+
 ## Instances
 
 The plan was to move instances' restores onto the same `Operation`, and so to mend two known issues. Neither turned out to need it.

@@ -57,7 +57,7 @@ fn indexes_expiry_and_the_feed_come_back_and_an_old_cursor_is_refused() {
     curl.fails(&watch(&cursor), 410, "cursor_too_old");
 }
 
-/// No log is shipped and no point is stored until all of this is over.
+/// No log is shipped and no point is stored until all of this is over, but for those of the drops.
 #[test]
 fn tables_come_back_as_they_were_between_two_rounds_of_shipping() {
     let (scratch, cluster) = (TempDir::new().unwrap(), launch("up --shards 2", 1));

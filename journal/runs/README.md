@@ -29,3 +29,4 @@ Measurements and checks of earlier builds. [The benchmarks](../../docs/benchmark
 - [Calls a core after the new rounds](after-the-new-rounds.md), at 9a4144ca, in turn with 97c10ed1
 - [The namespace's floors through gateways](sessions-at-e7ad1221.md), at e7ad1221
 - [The floors of speed, plain and guided](floors-at-afa70e52.md), at afa70e52, in turn with 97c10ed1
+- [The promises, checked by the witness](promises-by-the-witness.md), under heavy load

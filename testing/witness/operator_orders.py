@@ -27,7 +27,8 @@ class Operator:
         self.thread.join()
 
     def _work(self, orders):
-        for name in itertools.cycle(orders):
+        for order in itertools.cycle(orders):
+            name = "seal" if order == "split" and self.counts["split"] >= SPLITS_MAX else order
             for _ in range(3):
                 if self.stopping.wait(random.uniform(1, 4)):
                     return
@@ -49,7 +50,7 @@ class Operator:
         return self._order("shard", "seal", shard)
 
     def split(self, shard):
-        return self._order("shard", "split" if self.counts["split"] < SPLITS_MAX else "seal", shard)
+        return self._order("shard", "split", shard)
 
     def index(self, _):
         return self._order("table", "index", "t", "sum", *["--drop"] * (self.counts["index"] % 2))

@@ -35,6 +35,8 @@ SCENES = {
     "upgrade": Scene(("kill", "pause", "cut") * 3, orders=("split", "move", "restore_tables", "move", "split", "drain", "move"), last_faults=("remove",), nodes=7, upgrade=True, seconds=0),
     "disks": Scene(("kill_donor", "full_disk", "damage_donor", "hung_disk", "kill_auditors", "failed_sync"), orders=("seal", "switch", "switch"), rate=10_000, disk_mb=900,
                    uneven_syncs=True, tune={"snapshot_mib_per_second": 40, "replace_after": "1h"}, restores=1, **BEYOND_MEMORY | {"rows": 100_000}),
+    "everything": Scene(("kill_gateway", "power_cut", "slow_replica", "pause_gateway", "kill_replica", "cut", "power_cut"), nodes=8, gateways=3, rate=230_000,
+                        rows=400_000, row_bytes=300, disk_mb=1500, tls=True, tune={"threads": 3}),
     "short": Scene(("kill", "pause", "kill_gateway"), orders=(), nodes=6, gateways=1, seconds=0, restores=0),
     "sample": Scene(("term",) * 4, orders=(), seconds=0, restores=1),
 }

@@ -139,3 +139,8 @@ Loops had 59% of the servers' CPU, and syncs and cold reads 19% each. [What each
    Its eight gateways stayed, while two replicas had none. At twice the load all three held theirs back for 46 to 92%, where in the first run one did. We cannot tell whether that is the machines or the build.
 4. **Three stores on a disk of 24 GB are too many for a bulk load.** Followers took 48 snapshots, and replicas stopped for want of room 16 times. All went on by themselves.
    The hottest key's shard again split after the restart, and was out of disk for a while.
+
+## The third question, at 882d1703
+A lost zone's shards now go to [planned successors](../decisions/cluster/planned-successors.md), the MetaStore's election comes sooner, clients save up retries, and gateways leave a slow replica.
+**Does a zone's loss now stall no shard for 2 s, and shed under 0.1% of the tables' calls? Does the namespace now fail no call while there is no fault?**
+On 32 cores, 400 processes stall for 0.6 s and shed nothing, but at a 400th of the load, and with no machine that two leaders can fill. A smaller cluster has no hottest key of this size, and fewer shards that fail over together.

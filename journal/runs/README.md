@@ -28,4 +28,5 @@ Measurements and checks of earlier builds. [The benchmarks](../../docs/benchmark
 - [400 servers with gateways](four-hundred-servers-with-gateways.md), at 753d9c29 and 3b4fd97f
 - [Calls a core after the new rounds](after-the-new-rounds.md), at 9a4144ca, in turn with 97c10ed1
 - [The namespace's floors through gateways](sessions-at-e7ad1221.md), at e7ad1221
+- [The floors of large clusters](large-clusters-at-15c0033b.md), at 15c0033b
 - [The floors of speed, plain and guided](floors-at-afa70e52.md), at afa70e52, in turn with 97c10ed1

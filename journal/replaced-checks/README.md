@@ -65,3 +65,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [A script of 1,300 restores, which now runs to its end](restores-that-no-longer-run-out.md)
 - [The witness replaces two recorders of transactions, and `restore_points` gets disks of its own](recorders-that-the-witness-covers.md)
 - [A first node that is put back now waits](a-first-node-that-waits.md)
+- [A mass catch-up no longer shares audits](audits-in-a-mass-catch-up.md)

@@ -486,5 +486,6 @@ fn many_verifications_at_once_all_get_every_digest() {
             verify(&shard, 1 + turn % 3).await
         });
         assert!(futures::future::join_all(verifications).await.iter().all(DigestComparison::ok));
+        assert!(sim.marked("checksum.audit_shared") > 0, "each had an audit of its own");
     });
 }

@@ -242,7 +242,7 @@ fn a_relayed_session_moves_off_a_replica_that_is_cut_off() {
 fn shards_of_twenty_replicas_keep_every_promise() {
     let report = run(stratum_sim::stack::simulate_wide, 8);
     assert_reached(&report, "wide", "caught_up");
-    assert_reached(&report, "checksum", "audit_shared");
+    assert_reached(&report, "checksum", "passed_by_pair");
     assert_reached(&report, "snapshot", "donor_busy");
 }
 

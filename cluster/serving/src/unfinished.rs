@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use stratum_stack::{
-    Configurable, Configuration, Database, Dataset, DatasetId, Failure, FailureKind, Notes,
+    Answer, Configurable, Configuration, Database, Dataset, DatasetId, Failure, FailureKind, Notes,
 };
 use stratum_types::wire;
 
@@ -29,6 +29,36 @@ impl<D: Configurable> Served<D> {
             }
             outcome => outcome,
         }
+    }
+
+    /// Brings `items` to their shards, one command at a time. `command_for` is given some that are for one
+    /// shard, and may leave out any number at their end. So may that shard, after a split. `count_in` says
+    /// how many it took: none, if it has had settings.
+    pub async fn load<T>(
+        &self,
+        id: DatasetId,
+        items: &[T],
+        hash_of: impl Fn(&T) -> u64,
+        command_for: impl Fn(&[T]) -> D::Command,
+        count_in: impl Fn(Answer<D>) -> Result<usize, Failure>,
+    ) -> Result<(), Failure> {
+        let ended = || FailureKind::Invalid.because("it takes no more rows");
+        let dataset = self.find_by_id(id).await?;
+        if !dataset.notes.is_loading() {
+            return Err(ended());
+        }
+        // A shard knows what it has given away in splits, but only the map says which part it was given at first.
+        let range_of = |item: &T| dataset.range_of(hash_of(item));
+        let runs = Vec::from_iter(items.chunk_by(|one, next| range_of(one) == range_of(next)));
+        for mut run in runs {
+            while !run.is_empty() {
+                run = match count_in(self.propose(command_for(run)).await?)? {
+                    0 => return Err(ended()),
+                    count => run.get(count..).ok_or_else(ended)?,
+                };
+            }
+        }
+        Ok(())
     }
 
     /// Gives a dataset that is [loading](Notes::is_loading) its first settings. Returns its record once

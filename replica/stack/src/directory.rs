@@ -100,6 +100,11 @@ impl Dataset {
         self.notes.configuration.settings::<D>()
     }
 
+    /// What is still filling it, if it is unfinished.
+    pub fn operation(&self) -> Option<&Operation> {
+        self.notes.operation.as_ref()
+    }
+
     pub fn shard_of(&self, hash: u64) -> LogId {
         self.range_of(hash).shard
     }

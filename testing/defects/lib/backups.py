@@ -15,6 +15,13 @@ def start_backup(cluster, *options):
     return folder
 
 
+def drop_in_time(cluster, table):
+    """Drops it. Says whether that took under a second, since a drop waits no longer for its restore point."""
+    began = time.monotonic()
+    cluster.ok("DELETE", f"/v1/tables/{table}", timeout=60)
+    return time.monotonic() - began < 1
+
+
 def quiet_moment(before=5):
     """A moment with a second after it in which the script does nothing, and time enough before it for a restore point."""
     time.sleep(before)

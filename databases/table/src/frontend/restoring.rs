@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use stratum_serving::Served;
-use stratum_stack::{Dataset, DatasetId, Failure, FailureKind};
+use stratum_stack::{Answer, Dataset, DatasetId, Failure, FailureKind};
 use stratum_table_api::partition_hash;
 
 use super::{Tables, checks};
@@ -28,23 +28,16 @@ impl Restorer {
     }
 
     /// It is quickest if they are in the order of their hashes.
-    pub async fn load(&self, table: DatasetId, mut rows: &[SavedRow]) -> Result<(), Failure> {
-        let (served, ended) = (&self.0.0, || FailureKind::Invalid.because("it takes no more rows"));
+    pub async fn load(&self, table: DatasetId, rows: &[SavedRow]) -> Result<(), Failure> {
         rows.iter()
             .try_for_each(|it| checks::key_parts(&it.partition, &it.sort))
             .map_err(invalid)?;
-        let dataset = served.find_by_id(table).await?;
-        if !dataset.notes.is_loading() {
-            return Err(ended());
-        }
-        while !rows.is_empty() {
-            let puts = first_load(&dataset, rows).map(SavedRow::to_put);
-            let answer = served.propose(Command::Load { table, rows: puts.collect() }).await?;
-            let loaded =
-                answer.map_err(|why| FailureKind::Invalid.because(why.to_string()))?.loaded;
-            rows = rows.get(loaded as usize..).filter(|_| loaded > 0).ok_or_else(ended)?;
-        }
-        Ok(())
+        let count_in = |answer: Answer<Table>| match answer {
+            Ok(written) => Ok(written.loaded as usize),
+            Err(why) => Err(FailureKind::Invalid.because(why.to_string())),
+        };
+        let hash_of = |row: &SavedRow| partition_hash(&row.partition);
+        self.0.0.load(table, rows, hash_of, |rows| first_load(table, rows), count_in).await
     }
 
     /// Has the table build the indexes that the saved one had, and begin its feed.
@@ -72,15 +65,13 @@ impl Restorer {
     }
 }
 
-/// A shard knows what it has given away in splits, but only the map says which part it was given at first.
-fn first_load<'a>(table: &Dataset, rows: &'a [SavedRow]) -> impl Iterator<Item = &'a SavedRow> {
-    let range_of = |row: &SavedRow| table.range_of(partition_hash(&row.partition));
-    let (range, mut bytes) = (rows.first().map(range_of), 0);
-    rows.iter().take(LOAD_ROWS_MAX).take_while(move |row| {
-        let has_room = bytes < LOAD_BYTES;
+fn first_load(table: DatasetId, rows: &[SavedRow]) -> Command {
+    let mut bytes = 0;
+    let first = rows.iter().take(LOAD_ROWS_MAX).take_while(|row| {
         bytes += row.bytes();
-        has_room && Some(range_of(row)) == range
-    })
+        bytes - row.bytes() < LOAD_BYTES
+    });
+    Command::Load { table, rows: first.map(SavedRow::to_put).collect() }
 }
 
 fn invalid(why: stratum_table_api::pb::Failure) -> Failure {

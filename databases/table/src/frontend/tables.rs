@@ -85,7 +85,7 @@ impl Tables {
             feed_retention_ms,
             takes_row_ends: true,
             global_indexes: self.describe_global_indexes(table, global_indexes).await?,
-            unfinished: table.notes.operation.iter().map(|it| it.what.clone()).collect(),
+            unfinished: table.operation().map(|it| it.what.clone()).unwrap_or_default(),
         })
     }
 

@@ -18,8 +18,8 @@ const KEYS_LISTED_MAX: usize = 4096;
 const BYTES_LISTED_MAX: usize = 1 << 20;
 /// A key is written four times as it is deleted, and full disks have the steps wait for their compactions.
 const BYTES_LISTED_ON_FULL_DISKS_MAX: usize = 64 << 10;
-/// Nothing paces the first step, and many leases may end at once.
-const BYTES_LISTED_FIRST_ON_FULL_DISKS_MAX: usize = 8 << 10;
+/// Nothing paces the first step, and many leases may end at once. This lets it free a few locks.
+const BYTES_LISTED_FIRST_ON_FULL_DISKS_MAX: usize = 512;
 
 impl Edit<'_> {
     pub(super) fn grant(

@@ -19,9 +19,11 @@ A node has restarted, and each read of its disk takes 50 ms. A client writes a n
 The hub [posts the notice at once, and the ACLs follow](../../../databases/namespace/src/frontend/hub/unread.rs). From a batch's first cold row on, it notes what it would have looked up, and one task does that aside on the batch's view.
 The stream does not wait either: a gateway gets the notice, and later a record with the ACLs. Only a connection whose recursive watch has that notice holds back its later notices and replies. A gateway's connection could already keep replies, for a change of replica.
 
+A tester (a model) found that a watcher was disconnected if its replica failed during that read. Now a new stream's opening names the notices that still lack their ACLs, and the next replica looks those up in its history. That is `zk_cold_watcher_dropped_by_failover`.
+
 ## What is left
 - A client that connected before format 8 was final is served by the replica itself, and cannot hold replies back. While a replica has one, its hub reads as before.
-- The watcher is disconnected, and its watches are then compared with the tree, in four cases: its replica fails during the read, over 4,096 batches wait for the disk, the cold ACLs are over 4 KB, or it removes a watch at that instant.
+- The watcher is disconnected, and its watches are then compared with the tree, in four cases: its replica fails and the next has forgotten that change, over 4,096 batches wait for the disk, the cold ACLs are over 4 KB, or it removes a watch at that instant.
 
 ## Tests
 `a_recursive_watch_waits_for_cold_ancestors_and_is_told_just_what_it_may_be_in_order`, and in the long suite `zk_cold_ancestors_delay_others`, which judges by time.

@@ -8,6 +8,7 @@ use stratum_types::wire;
 
 use super::backend::Freshness;
 use super::claimant::Claimant;
+use super::hub::NoticeName;
 use crate::machine::Command;
 use crate::model::acl::Credentials;
 use crate::model::{ConnectionEpoch, SessionId, Zxid};
@@ -74,6 +75,8 @@ pub(super) struct Opening {
     pub heard_until: Option<Zxid>,
     /// A [cover](super::hub::covers) and any prefixes, or none if it has no watch.
     pub topics: Vec<Topic>,
+    /// The notices whose restrictions earlier streams have not brought, oldest first. This one brings those first.
+    pub late: Vec<NoticeName>,
 }
 
 /// The client that is charged for what the replica holds.

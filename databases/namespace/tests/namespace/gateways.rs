@@ -596,3 +596,25 @@ fn a_recursive_watch_waits_for_cold_ancestors_and_is_told_just_what_it_may_be_in
         cluster.assert_ran("namespace.reply_waited_for_ancestors");
     });
 }
+
+#[test]
+fn the_next_replica_reads_the_ancestors_that_a_dead_one_was_still_reading() {
+    for is_next_cold in [false, true] {
+        simulate(async |cluster, mut client, mut writer| {
+            watch_above_a_shut_node(&mut client, &mut writer).await;
+            for node in [2, 3].into_iter().take(1 + usize::from(is_next_cold)) {
+                let store: &dyn std::any::Any = cluster.shard.store(node);
+                store.downcast_ref::<MemoryStore>().unwrap().make_cold();
+            }
+            let machine = cluster.shard.machine(2);
+            machine.set_disk_latency(4 * MOMENT..5 * MOMENT);
+            writer.ok(multi(MULTI, [set("/shut/inner/x", ""), set("/zookeeper", "")])).await;
+            while cluster.sim.marked("namespace.ancestors_read_aside") == 0 {
+                cluster.sim.sleep(MOMENT / 5).await;
+            }
+            cluster.sim.sleep(MOMENT).await;
+            machine.kill();
+            assert_eq!(client.take_events().await, [event(Change::Data, "/zookeeper")]);
+        });
+    }
+}

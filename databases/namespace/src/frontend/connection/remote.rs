@@ -177,7 +177,7 @@ impl Serve for Remote {
         {
             this.pass_output_on(held_from)?;
         }
-        if held_from.is_some() && !this.calls.output.is_empty() {
+        if held_from.is_some() && !this.calls.output.is_empty() && stream == this.calls.stream {
             return Ok(());
         }
         hangup.map_or(Ok(()), Err)?;

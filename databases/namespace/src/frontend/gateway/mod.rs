@@ -32,7 +32,7 @@ use super::backend::{Backend, Condition, Freshness, Role, Standing};
 use super::claimant::Claimant;
 use super::connection::RemoteCalls;
 use super::hangup::Hangup;
-use super::hub::{Client, Hub, NoticeReader, Restrictions, Unread};
+use super::hub::{Client, Hub, NoticeName, NoticeReader, Unread};
 use super::mailbox::Mailbox;
 use super::records::{Payer, Question, Remark, Renewal, down, put, up};
 use crate::Namespace;
@@ -61,8 +61,8 @@ struct Channels {
     watches_acknowledged: u64,
     /// Through the topics that this stream's replica has yet to be told.
     walk: Option<Walk>,
-    /// Those that this stream has yet to bring, oldest first.
-    late_restrictions: VecDeque<Arc<Unread>>,
+    /// Those that have yet to come, oldest first.
+    late_restrictions: VecDeque<(NoticeName, Arc<Unread>)>,
     /// A node that is stopping waits until then, for clients that are still reading their last answers.
     stays_until: Instant,
 }
@@ -252,11 +252,12 @@ impl Downstream for Frontend<Remote> {
     }
 
     fn write_opening(&self, batch: &mut Vec<u8>) {
-        let (opening, channels) = (self.hub.opening(), &mut *self.backend.channels.lock());
+        let channels = &mut *self.backend.channels.lock();
+        let opening =
+            self.hub.opening(channels.late_restrictions.iter().map(|it| it.0.clone()).collect());
         wire::encode_into(&opening, batch);
         channels.walk = (!opening.topics.is_empty()).then(Walk::default);
         (channels.watches_heard, channels.watches_acknowledged) = (0, 0);
-        channels.late_restrictions.drain(..).for_each(|it| it.resolve(Restrictions::Unknown));
     }
 
     /// The other connections may owe a renewal. They are woken as a crowd is, a few at a time.

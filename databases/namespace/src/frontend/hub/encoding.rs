@@ -12,7 +12,7 @@ use stratum_types::wire;
 
 use super::ancestors::{Restricted, Restrictions};
 use super::clients::{Posted, Rules};
-use super::unread::Unread;
+use super::unread::{NoticeName, Unread};
 use crate::frontend::records::{down, put};
 use crate::machine::Notice;
 use crate::model::acl::Acl;
@@ -36,6 +36,18 @@ impl NoticeWriter {
     pub fn put(&mut self, batch: &mut Vec<u8>, Posted { notice, restrictions }: &Posted) {
         let (acl, above) = (self.acl(batch, &notice.acl), self.restrictions(batch, restrictions));
         put(batch, down::NOTICE, 0, &(notice.zxid, notice.change, &notice.path, acl, above));
+    }
+
+    /// For a notice that the gateway had from an earlier stream.
+    pub fn owe(&mut self, restrictions: Restrictions) {
+        self.late.push_back(match restrictions {
+            Restrictions::Late(unread) => unread,
+            found => {
+                let unread = Arc::<Unread>::default();
+                unread.resolve(found);
+                unread
+            }
+        });
     }
 
     pub fn owes_restrictions(&self) -> bool {
@@ -94,14 +106,14 @@ impl NoticeWriter {
 
 /// For one batch.
 pub(in crate::frontend) struct NoticeReader<'a> {
-    /// The stream's, oldest first.
-    late: &'a mut VecDeque<Arc<Unread>>,
+    /// The gateway's, oldest first.
+    late: &'a mut VecDeque<(NoticeName, Arc<Unread>)>,
     acls: Vec<Arc<Acl>>,
     restrictions: Vec<Restrictions>,
 }
 
 impl<'a> NoticeReader<'a> {
-    pub fn new(late: &'a mut VecDeque<Arc<Unread>>) -> Self {
+    pub fn new(late: &'a mut VecDeque<(NoticeName, Arc<Unread>)>) -> Self {
         let restrictions = vec![Restrictions::None, Restrictions::Unknown];
         Self { late, acls: vec![Acl::Open.into()], restrictions }
     }
@@ -120,18 +132,19 @@ impl<'a> NoticeReader<'a> {
 
     pub fn take_restrictions(&mut self, body: &[u8]) -> Result<(), Broken> {
         let (_, found) = self.look_up(0, wire::decode_message(body)?)?;
-        self.late.pop_front().map(|it| it.resolve(found)).ok_or(Broken)
+        self.late.pop_front().map(|(_, it)| it.resolve(found)).ok_or(Broken)
     }
 
     pub fn notice(&mut self, body: &[u8]) -> Result<Posted, Broken> {
         let (zxid, change, path, acl, above) = wire::decode_message(body)?;
         let (acl, mut restrictions) = self.look_up(acl, if above == LATE { 0 } else { above })?;
+        let notice = Arc::new(Notice { zxid, change, path, acl });
         if above == LATE {
             let unread = Arc::<Unread>::default();
-            self.late.push_back(unread.clone());
+            self.late.push_back((NoticeName::of(&notice), unread.clone()));
             restrictions = Restrictions::Late(unread);
         }
-        Ok(Posted { notice: Notice { zxid, change, path, acl }.into(), restrictions })
+        Ok(Posted { notice, restrictions })
     }
 
     fn look_up(&self, acl: usize, above: usize) -> Result<(Arc<Acl>, Restrictions), Broken> {

@@ -42,6 +42,8 @@ pub(in crate::frontend) struct Subscribed {
     pub zxid: Zxid,
     /// Those before, that the gateway has not heard. There are none if they have been forgotten.
     pub missed: Option<Vec<Posted>>,
+    /// For the opening's late notices.
+    pub owed: Vec<super::Restrictions>,
 }
 
 /// At a replica.
@@ -64,6 +66,7 @@ impl Hub {
             rules.history.reach(rules.zxid);
 
             let notices = subscriptions.open(&Account::UNLIMITED, UNREAD_BYTES_MAX);
+            let owed = rules.readings.take_over(&opening.late, &rules.history, &view);
             let since = opening.heard_until.unwrap_or(rules.zxid);
             let mut missed = rules.history.has_all_after(since).then(Vec::new);
             if let Some(missed) = missed.as_mut().filter(|_| !opening.topics.is_empty()) {
@@ -77,7 +80,7 @@ impl Hub {
                 let tell = |posted| missed.push(posted);
                 rules.readings.add(rules.history.replay(&view, since, is_below_prefix, tell));
             }
-            Ok(Subscribed { notices, zxid: rules.zxid, missed })
+            Ok(Subscribed { notices, zxid: rules.zxid, missed, owed })
         })?
     }
 
@@ -115,7 +118,7 @@ impl Hub {
         self.hub.with(|rules, _| (!rules.by_session.is_empty()).then_some(rules.zxid))
     }
 
-    pub fn opening(&self) -> Opening {
+    pub fn opening(&self, late: Vec<super::NoticeName>) -> Opening {
         let heard_until = self.heard_until();
         let topics = self.hub.with(|_, subscriptions| {
             let [plain, recursive] = covers();
@@ -125,7 +128,7 @@ impl Hub {
                 None => vec![recursive],
             }
         });
-        Opening { heard_until, topics }
+        Opening { heard_until, topics, late }
     }
 
     /// It is empty at the end of the walk.

@@ -28,7 +28,7 @@ pub(super) use self::encoding::{NoticeReader, NoticeWriter};
 pub(super) use self::gateways::{GATEWAY_LABEL, Subscribed, covers};
 pub(super) use self::history::History;
 pub(super) use self::modes::Mode;
-pub(super) use self::unread::Unread;
+pub(super) use self::unread::{NoticeName, Unread};
 pub(super) use self::versions::{CLAIM_BYTES, Claim, Difference};
 use super::Settings;
 use super::hangup::Hangup;

@@ -3,10 +3,11 @@
 //! Their notices are posted at once, and the [`Restrictions`] follow. Only a client whose recursive watch
 //! has such a notice waits for that, with its later notices and replies. All of them share the reads.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use stratum_host::Host;
 use stratum_serving::hub;
 use stratum_stack::View;
@@ -15,7 +16,9 @@ use tokio::sync::Notify;
 use super::Hub;
 use super::ancestors::{Ancestors, Restrictions};
 use super::clients::Rules;
+use super::history::History;
 use crate::machine::Notice;
+use crate::model::Zxid;
 use crate::model::acl::Acl;
 
 /// Each keeps a view. They are several seconds of a busy replica's apply batches.
@@ -48,6 +51,16 @@ impl Unread {
             Some(_) => subscriber.announce(),
             None => waiting.push(Arc::downgrade(subscriber)),
         }
+    }
+}
+
+/// Several notices of one multi may have the same.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(in crate::frontend) struct NoticeName(Zxid, i32, String);
+
+impl NoticeName {
+    pub(super) fn of(notice: &Notice) -> Self {
+        Self(notice.zxid, notice.change as i32, notice.path.clone())
     }
 }
 
@@ -107,6 +120,31 @@ impl Readings {
         } else {
             reading.resolve(Vec::new());
         }
+    }
+
+    /// The restrictions of notices that another replica has sent. `view` is as of the history's last event.
+    pub fn take_over(
+        &self,
+        late: &[NoticeName],
+        history: &History,
+        view: &View,
+    ) -> Vec<Restrictions> {
+        let (mut counts, mut found) = (BTreeMap::new(), BTreeMap::<_, VecDeque<_>>::new());
+        late.iter().for_each(|name| *counts.entry(name).or_insert(0) += 1);
+        let since = late.first().map(|NoticeName(zxid, ..)| Zxid(zxid.0 - 1));
+        if let Some(since) = since.filter(|&it| history.has_all_after(it)) {
+            let is_late = |notice: &Notice| counts.contains_key(&NoticeName::of(notice));
+            self.add(history.replay(view, since, is_late, |posted| {
+                if is_late(&posted.notice) {
+                    let alike = found.entry(NoticeName::of(&posted.notice)).or_default();
+                    alike.push_back(posted.restrictions);
+                }
+            }));
+        }
+        // Otherwise it is not known which of them are meant.
+        found.retain(|name, alike| alike.len() == counts[name]);
+        let take = |name| found.get_mut(name).and_then(VecDeque::pop_front);
+        late.iter().map(take).map(|it| it.unwrap_or(Restrictions::Unknown)).collect()
     }
 }
 

@@ -48,10 +48,11 @@ pub(super) struct Contents {
 
 impl Outbox {
     pub(super) fn new(
-        Subscribed { notices, zxid, missed }: Subscribed,
+        Subscribed { notices, zxid, missed, owed }: Subscribed,
         since: Option<Zxid>,
     ) -> Self {
         let mut contents = Contents { told_until: zxid, ..Contents::default() };
+        owed.into_iter().for_each(|it| contents.writer.owe(it));
         match missed {
             Some(missed) => {
                 missed.iter().for_each(|it| contents.writer.put(&mut contents.batch, it));

@@ -144,3 +144,72 @@ Loops had 59% of the servers' CPU, and syncs and cold reads 19% each. [What each
 A lost zone's shards now go to [planned successors](../decisions/cluster/planned-successors.md), the MetaStore's election comes sooner, clients save up retries, and gateways leave a slow replica.
 **Does a zone's loss now stall no shard for 2 s, and shed under 0.1% of the tables' calls? Does the namespace now fail no call while there is no fault?**
 On 32 cores, 400 processes stall for 0.6 s and shed nothing, but at a 400th of the load, and with no machine that two leaders can fill. A smaller cluster has no hottest key of this size, and fewer shards that fail over together.
+
+## The third answer
+**For the tables, yes: the first zone's loss shed nothing, failed nothing, and stalled no shard for over 1.5 s. But a second zone, lost a minute after the first had returned, stopped one shard until it came back, and cost 3% of the calls.**
+No answer was wrong, every referee passed, every row was read back, and all 80 shards' replicas agreed.
+
+| goal | measured | |
+| --- | --- | --- |
+| With no fault, the worst shard's p99 is within 2.5 times the echo's | 2.4 times for reads and for writes, and the same at the median shard. Just after loading, writes were 6.8 times. | met, narrowly |
+| With no fault, no call fails | No table call did. 41 of 6.7 million ZooKeeper calls timed out, all of the one referee whose machine was half withheld. | **missed** |
+| 5% are lost, and return: no stall of 2 s, and under 0.1% fail | 1.4 s, and 63 ZooKeeper calls | met |
+| A zone is lost, and returns: the same | 1.5 s, and six table calls. Sessions at the lost gateways failed 156,000 calls, which is 2% of the namespace's, and 0.2% of all. | met for tables, **missed** in all |
+| Another zone is lost soon after | 25 s, and 3% | **missed** |
+
+The method is the same, with one run of each row. The program was a plain build, 348d6356 by SHA-256. The second zone was cut off for 24 s, and not killed. All 400 were not restarted.
+It took 21 minutes, and 288 core-hours. **The hypervisor withheld 7%, where it had withheld 9% and 17%, so some of the gain is the machines'.** The echo's median was as slow as in the second run, and its p99 between the two.
+
+| phase | half | 90% | last | the limit | computing | sending | on disk | withheld | idle | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| start: 400 servers healthy, s | 4.7 | 4.8 | 5.1 | 2.0, when `init` was given | 1% | 1 + 4% | 0% | 2% | 93% | All waited for `init`, and then for their log's first seal. |
+| loading: 78 shards filled, s | 143 | 195 | 232 | 39, by the network | 20% | 18 + 17% | 4% | 4% | 36% | Not looked into. Eight shards were out of disk for a while. In the whole run, followers looked for 30 snapshots. |
+| steady: reads' p50 by shard, ms | 50 | 71 | 117 | 22, 26 and 44 for an echo | 16% | 12 + 28% | 2% | 7% | 36% | Not looked into. Leaders' machines were 25% idle, and 5.6 threads waited for a core there. |
+| the same: reads' p99 | 106 | 207 | 381 | 44, 59 and 156 | | | | | | |
+| the same: writes' p50 | 49 | 68 | 95 | 21, 25 and 43, and a sync of 2 | | | | | | |
+| the same: writes' p99 | 100 | 194 | 385 | 42, 58 and 162 | | | | | | |
+| 21 servers cut off: writes' longest stall by shard, s | 0.4 | 0.5 | 1.2 | about 0.3 | 15% | 11 + 27% | 2% | 6% | 39% | Not looked into. With no fault it was 0.5, 0.7 and 1.0. |
+| they return: the same | 0.6 | 0.8 | 1.4 | a seal of three round trips | 15% | 11 + 28% | 2% | 6% | 39% | |
+| a zone of 132 is lost: the same | 0.4 | 1.1 | 1.5 | about 0.3 | 13% | 9 + 23% | 1% | 5% | 49% | The slowest clients of lost leaders. Their median clients took 0.5 to 0.8 s. |
+| it returns: its servers healthy, s | 4.3 | 7.1 | 52 | 0.6, for the log that a machine had missed | 18% | 16 + 29% | 2% | 6% | 30% | Two waited for the repair that is told of below. The next was the namespace's, at 21 s. |
+| another zone is lost: writes' longest stall by shard, s | 0.8 | 3.5 | 23 | about 0.3 | 15% | 11 + 22% | 1% | 6% | 45% | See below. |
+| reading back: 78 shards, s | 69 | 85 | 107 | 30, by the clients' network | 19% | 10 + 14% | 2% | 2% | 54% | Not looked into. |
+| comparing replicas, s | | | 68 | 6, by the disks | | | | | | Not looked into. |
+
+| | tables done, of 2,025,000 a second | shed; failed | servers' cores | median shard's reads, p50/p99 in ms | namespace done, of 225,000 | failed | its reads; writes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| echo | all | 0; 0 | 22 | 22/44 | | | |
+| just after loading, 20 s | all | 0; 0 | 182 | 61/126 | 224,975 | 342 | 26/385; 36/1,307 |
+| **steady**, 30 s | all | 0; 0 | 171 | 50/106 | 224,991 | 41 | 24/83; 33/139 |
+| 5% cut off, 25 s | all | 0; 0 | 162 | 46/91 | 224,992 | 12 | 23/142; 33/213 |
+| they return, 20 s | all | 0; 0 | 159 | 43/85 | 224,989 | 51 | 23/71; 31/128 |
+| **a zone lost**, 35 s | all | **0; 0** | 138 | 53/131 | 220,536 | 155,948 | 24/failed; 34/failed |
+| it returns, 45 s | all | 0; 6 | 183 | 48/112 | all | 0 | 24/100; 34/165 |
+| steady again, 16 s | all | 0; 0 | 176 | 47/101 | 224,991 | 19 | 24/92; 33/157 |
+| another zone lost, 25 s | 1,953,000 | 1,353,150; 250,564 | 162 | 72/292 | 205,423 | 489,215 | 44/failed; 67/failed |
+| it returns, 30 s | 2,024,000 | 232,269; 22,597 | 178 | 57/183 | 224,988 | 130 | 28/719; 40/1,045 |
+| twice the load, 20 s | 4,005,000 of 4,050,000 | 21; 99,586, and 176,416 were not sent | 198 | 88/271 | 405,805 of 450,000 | 883,900 | 235/failed; 456/failed |
+| once again, 15 s | all but the failed | 5; 14,660 | 170 | 49/105 | 224,991 | 19 | 28/1,151; 41/1,888 |
+
+The whole load is **13,100 calls a second for each server core**, and twice the load 22,000. An entry took 12 ms. Loops had 55% of the servers' CPU, syncs 18% and cold reads 15%.
+
+### What the changes did
+| the first zone's loss | 3b4fd97f | 882d1703 |
+| --- | --- | --- |
+| from the first miss to a new MetaStore leader, s | 0.49 | 0.10 |
+| machines with two leaders while it was away | 10 | 2 |
+| the lost shards' stall of writes at the median client, s | 0.8 to 2.0 | 0.5 to 0.8 |
+| table calls shed | 521,000 | 0 |
+
+The run cannot say how much of the last row is owed to successors, to saved retries and to the machines.
+
+### What stands in the way now
+1. **A repair crowded a zone, and that zone was lost next.** One shard had been under repair since the loading, towards a node of the first zone. When that had been silent for 10 s, the controller chose another, which was the shard's third in the second zone.
+   The move ended 51 s after the first zone's return, and 10 s before the second was cut off. So the shard had two of five, and waited. The controller spread it again once all had been calm for 30 s.
+   Five copies come first by design. But the move could have been turned back once a better node answered again. **That is not built**, and is a known issue. The shard's clients also went to other nodes meanwhile, which forwarded 27,000 calls a second.
+2. **The hottest key's shard split after a zone's return, as it did after the restart in both earlier runs.** Both halves then had the same five nodes, and their disks had no room for the sweep and a lost zone's log too.
+   It lacked a million calls, most of those shed in the second loss, and was the slowest shard from then on. We did not find which rule split it. A split does nothing for one hot key.
+3. **The second loss left ten machines with two leaders.** It took 32 leaders, where the first took 26, and we did not look into why they paired. Some clients then stalled for 3 to 4 s on shards whose median client took 1.
+4. **Sessions at lost gateways fail until their clients notice**, as before.
+5. **Twice the load is too much for the namespace.** Its replicas held writes back for apply, and a tenth of its calls were dropped.
+6. **A plain partition is logged as "answers pings but takes no data; check the MTU"**, 539 times here and 337 in the second run. That is misleading, and was not traced.

@@ -68,6 +68,9 @@ We measured it through a frozen zone instead: 66 nodes, and twelve clients that 
 | 3c680dcc | 73 | about 14 s |
 | another contact is asked after 0.25 s | 22 | under 3 s |
 
+## On 400 servers
+With all of these, [a zone's loss shed nothing](../../runs/four-hundred-servers-with-gateways.md#what-the-changes-did), and left two machines with two leaders. A second zone's, soon after, left ten.
+
 ## Not built
 - **Room on a shared disk.** To count the neighbours' claims would only refuse the load sooner: three stores of 4.3 GB, each with room to be rewritten, and a reserve, come to 27 GB, on a disk of 24. As it was, the replicas paused and went on.
   Nodes in containers also share no directory in which to leave a claim, and to allocate it would double each store on disk.

@@ -15,14 +15,15 @@ use stratum_serving::testing::serve_spread;
 use stratum_serving::{Query, Served, Transacted};
 use stratum_stack::testing::FakeLog;
 use stratum_stack::{
-    Abort, Database, DatasetId, DiskQuota, FailureKind, Fault, Parts, Place, Read, Sharded,
-    Sharding, Stack, Txn, View,
+    Abort, Database, Dataset, DatasetId, DiskQuota, FailureKind, Fault, Parts, Place, Read,
+    Sharded, Sharding, Stack, Txn, View,
 };
 use stratum_store::MemoryStore;
 use stratum_types::{BootId, DiskId, Incarnation, LogId, NodeId};
 use tokio::sync::Semaphore;
 
 const DATASET: DatasetId = DatasetId(1);
+const SHARDS: [LogId; 2] = [LogId(1), LogId(2)];
 const LEADER: NodeId = NodeId(1);
 const FOLLOWER: NodeId = NodeId(2);
 const MILLISECOND: Duration = Duration::from_millis(1);
@@ -76,7 +77,7 @@ impl Query for Count {
     }
 }
 
-/// Each node has a replica of both shards.
+/// The leader serves both shards, and the follower only the second.
 struct Cluster {
     sim: Sim,
     logs: [FakeLog; 2],
@@ -101,7 +102,7 @@ impl Cluster {
                 Identity { cluster: "test".into(), node, incarnation, address: address(node) };
             let peers = Peers::start(host.clone(), identity, &address(node)).await.unwrap();
             (1..=size).map(NodeId).for_each(|other| peers.set_address(other, address(other)));
-            let replicas = (1..).map(LogId).zip(&logs).map(|(shard, log)| {
+            let replicas = SHARDS.into_iter().zip(&logs).map(|(shard, log)| {
                 let parts = Parts {
                     shard,
                     log: log.at(node),
@@ -115,7 +116,9 @@ impl Cluster {
                 players.push(player);
                 replica.database().unwrap()
             });
-            let served = serve_spread(&peers, DATASET, replicas.collect(), vec![LEADER]);
+            let replicas = replicas.skip(usize::from(node == FOLLOWER)).collect();
+            let served =
+                serve_spread(&peers, Dataset::spread(DATASET, &SHARDS), replicas, vec![LEADER]);
             nodes.push(served.answering::<Count>().transacting());
         }
         sim.sleep(Duration::from_secs(1)).await;
@@ -161,22 +164,22 @@ fn a_read_passes_a_transaction_that_is_undecided_and_waits_for_one_that_was_answ
 #[test]
 fn a_replica_that_has_missed_a_finish_takes_no_forgotten_transaction_for_undecided() {
     Cluster::run(2, async |cluster| {
+        // This opens the connection.
+        assert_eq!(cluster.nodes[1].read(Count(DECIDER)).await.unwrap(), 0);
         let (Cluster { sim, logs, .. }, transacting) =
             (&cluster, cluster.begin_transaction().await);
-        logs[0].set_cut_off(FOLLOWER, true);
+        // Once the resolver has seen an intent, it forgets records promptly.
+        sim.sleep(600 * MILLISECOND).await;
         logs[1].delay_appends(LEADER);
         logs[0].land_appends(LEADER);
         transacting.await;
 
-        // The read meets the intent, and the decider's shard answers only after the Forget.
-        logs[0].hold_barriers(true);
+        // The read meets the intent, and its question is answered only after the Forget.
+        sim.delay(&FOLLOWER.to_string(), &LEADER.to_string(), 200 * MILLISECOND);
         let reading = cluster.begin_read().await;
         logs[1].set_cut_off(FOLLOWER, true);
         logs[1].land_appends(LEADER);
-        sim.sleep(Duration::from_secs(1)).await;
-        logs[0].set_cut_off(FOLLOWER, false);
-        logs[0].hold_barriers(false);
-        sim.sleep(Duration::from_millis(200)).await;
+        sim.sleep(600 * MILLISECOND).await;
         logs[1].set_cut_off(FOLLOWER, false);
         assert_eq!(reading.await, 1);
     });

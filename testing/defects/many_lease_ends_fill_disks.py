@@ -7,7 +7,7 @@ than the reserve. With CONTROL=1 the keys are short, and the values have 1 KB.
 import os
 import time
 
-from lib import Cluster, need, say, verdict, wire
+from lib import Cluster, in_background, need, say, verdict, wire
 from lib.compat_clients import GRANT, Etcd, first, put_request
 from lib.import_sources import CONTROL, attempt
 from lib.wire import field
@@ -37,8 +37,16 @@ while (left := expiry - time.monotonic()) > 5:
 need("s1 is out of disk space" in cluster.findings(), "the disks did not fill")
 say(f"{count} leases have keys, and the disks have {free_mb()} MB free")
 least, refused_reads = free_mb(), 0
+
+
+def keep_measuring():
+    while True:
+        least[:] = map(min, least, free_mb())
+        time.sleep(0.02)
+
+
+in_background(keep_measuring)
 while time.monotonic() < expiry + WATCHED:
-    least = list(map(min, least, free_mb()))
     refused_reads += not attempt(lambda: Etcd(address, 1).call(wire.RANGE, field(1, "other")))
     time.sleep(0.1)
 say(cluster.findings()[:4])

@@ -19,7 +19,8 @@ A node has restarted, and each read of its disk takes 50 ms. A client writes a n
 The hub [posts the notice at once, and the ACLs follow](../../../databases/namespace/src/frontend/hub/unread.rs). From a batch's first cold row on, it notes what it would have looked up, and one task does that aside on the batch's view.
 The stream does not wait either: a gateway gets the notice, and later a record with the ACLs. Only a connection whose recursive watch has that notice holds back its later notices and replies. A gateway's connection could already keep replies, for a change of replica.
 
-A tester (a model) found that a watcher was disconnected if its replica failed during that read. Now a new stream's opening names the notices that still lack their ACLs, and the next replica looks those up in its history. That is `zk_cold_watcher_dropped_by_failover`.
+A tester (a model) found that a watcher was disconnected if its replica failed during that read. Now a new stream's opening names the notices that still lack their ACLs, and the next replica looks those up in its history. That is `the_next_replica_reads_the_ancestors_that_a_dead_one_was_still_reading`, and in the long suite `zk_cold_watcher_dropped_by_failover`.
+With `STOP=1` that script failed once in ten runs, on a crowded machine, and the cause was not traced. It waits 30 s, and each further move begins the 6 s of reading again, which may be why.
 
 ## What is left
 - A client that connected before format 8 was final is served by the replica itself, and cannot hold replies back. While a replica has one, its hub reads as before.

@@ -66,3 +66,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [The witness replaces two recorders of transactions, and `restore_points` gets disks of its own](recorders-that-the-witness-covers.md)
 - [A first node that is put back now waits](a-first-node-that-waits.md)
 - [A mass catch-up no longer shares audits](audits-in-a-mass-catch-up.md)
+- [A gateway was restarted before its quota's count was stored](a-quota-that-was-not-yet-stored.md)

@@ -4,6 +4,7 @@
 A full namespace must stay full when the gateway restarts, and when every node does. Its refusals cost no session, and a delete gets through.
 """
 import re
+from http.client import HTTPConnection
 
 from lib import Cluster, need, verdict, wait_for
 from lib.compat_clients import DELETE_NODE, Etcd, Session
@@ -33,6 +34,13 @@ def writes_counted(database):
     return sum(map(int, re.findall(rf'^stratum_call_seconds_count\{{database="{database}",table="",kind="write"\}} (\d+)', pages, re.MULTILINE)))
 
 
+def is_known_full():
+    """Until a count has been stored and told, writes are only paced. ZooKeeper's refusal does not say which, and etcd's does."""
+    connection = HTTPConnection(*cluster._address(gateway, "etcd"), timeout=60)
+    connection.request("POST", "/v3/kv/put", '{"key": "a2V5"}')
+    return b"over its quota of space" in connection.getresponse().read()
+
+
 session, etcd = connect(), Etcd(cluster._address(gateway, "etcd"))
 need(wait_for(lambda: etcd.put("key"), 60), "an ordinary put is refused")
 need(session.make("/node") == 0, "an ordinary create is refused")
@@ -44,7 +52,7 @@ for database in ("namespace", "kv"):
 need(wait_for(lambda: "19." in cluster.must("quota", "list"), 60), "the namespace is not counted")
 problems += [f"{WRITES} writes to {it} were counted as {count}" for it in ("namespace", "kv") if (count := writes_counted(it)) != WRITES]
 
-if not wait_for(lambda: session.call(SET_DATA, set_data("/node", "x" * 20_000))[0] == QUOTA_EXCEEDED and not etcd.put("key"), 60):
+if not wait_for(lambda: session.call(SET_DATA, set_data("/node", "x" * 20_000))[0] == QUOTA_EXCEEDED and not etcd.put("key") and is_known_full(), 60):
     problems.append("writes through the gateway are not refused")
 for name, nodes in (("the gateway", [gateway]), ("every node", cluster.nodes)):
     cluster.kill(*nodes)

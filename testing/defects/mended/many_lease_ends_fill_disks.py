@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """An etcd client puts keys of 1 KB, seven under each lease, until it is refused for want of room. Then all the leases expire together.
 
-Writes cannot fill a quorum's disks. But each of these leases ends in its first step, which nothing paces, and together they take more
+Writes cannot fill a quorum's disks. But each of these leases ended in its first step, which nothing paces, and together they took more
 than the reserve. With CONTROL=1 the keys are short, and the values have 1 KB.
 """
 import os

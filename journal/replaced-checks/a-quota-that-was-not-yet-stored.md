@@ -6,3 +6,6 @@ The script restarted it as soon as writes were refused. But until a count has be
 code for that is the same. So the restart could come before any node knew the namespace to be full. That cause is from reading: 18 more runs on two crowded cores all passed.
 
 It now also waits until etcd's refusal says that the space is used up. Both databases are counted in one pass, and stored before they are told. Its checks are unchanged.
+
+## Checked independently
+A model that did not write the change found it as strict: it only adds a condition to the wait before the restart. The cause is still unconfirmed.

@@ -5,3 +5,6 @@ Since `AuditsByPairs` a donor audits with one partner, and shares nothing. The m
 
 It now demands `checksum.passed_by_pair`, which is that scene's path. Its seeds, faults and checks are unchanged.
 `many_verifications_at_once_all_get_every_digest` now demands `checksum.audit_shared`, in each of its ten seeds.
+
+## Checked independently
+A model that did not write the change found the checks as strict. Shared audits are now demanded only in a test without that simulation's faults.

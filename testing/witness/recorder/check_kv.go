@@ -107,6 +107,10 @@ func (c *checker) checkKVWatch(t *timeline, w *Watch) {
 			}
 			next = uint64(batch.Revision) + 1
 		}
+		// etcd's client resumes a watch that has heard nothing at the revision of its creation, and not after that.
+		if created := uint64(w.Batches[0].Revision); k == 1 && w.From == 0 && w.Via != "one stream" && len(batch.Rows) > 0 && batch.Rows[0].Version == created {
+			next = created
+		}
 		next = t.firstFrom(next)
 		c.expect("kv-watches", k == 0 || !batch.IsSynced || uint64(batch.Revision) < next, "kv: progress past an event that was not sent", w.describe(), next, batch)
 		for rows := batch.Rows; len(rows) > 0; {

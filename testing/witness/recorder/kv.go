@@ -193,6 +193,23 @@ func kvWatchBriefly(client *clientv3.Client, firstRevision int64) {
 	keep(w)
 }
 
+// kvWatchOnce watches from now on, and never resumes.
+func kvWatchOnce() {
+	w := &Watch{DB: "kv", Via: "one stream", Start: now()}
+	stream, err := pb.NewWatchClient(anyEtcd(nil)).Watch(within(1000))
+	if err == nil {
+		err = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k"), RangeEnd: []byte("l")}}})
+	}
+	for err == nil {
+		var response *pb.WatchResponse
+		if response, err = stream.Recv(); err != nil || response.Canceled {
+			break
+		}
+		w.Batches = append(w.Batches, Batch{At: now(), Revision: response.Header.Revision, Rows: kvEvents(clientv3.WatchResponse{Events: response.Events})})
+	}
+	keep(w)
+}
+
 // kvHistory watches all keys, so that no revision may be missing, and returns the changes of those that the record knows.
 func kvHistory(ctx context.Context) (history []Row) {
 	for response := range etcdClient().Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(followedRevision.Load()+1)) {
@@ -225,6 +242,7 @@ func startKV() (readBack func()) {
 		from := rand.Int64N(kvKeys)
 		kvRange(from, oneOf(from+1, from+1, from+5, kvKeysEnd), oneOf(0, 0, 0, 0, serializable, max(1, lastRevision.Load()-rand.Int64N(500))))
 	})
+	loop(2, 100, kvWatchOnce)
 	loop(12, 100, kvLease)
 	loop(8, 30, kvLock)
 	for range 4 {

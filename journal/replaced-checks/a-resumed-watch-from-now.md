@@ -7,3 +7,6 @@ All later events came once and in order.
 
 The checker now allows just that first event, for watches of that client. So that a server which sent it unasked is still caught, other watchers now use one plain stream each,
 never resume, and get no such allowance. The failed record was judged again, and not recorded again: every promise held.
+
+## Checked independently
+A model that did not write the change found it sound, and as strict with the plain streams.

@@ -121,6 +121,27 @@ def crowded(rate: str = "30000", neighbours: str = "12", cores_each: str = "2") 
         print(f"led by {first}, and then by {leader()}")
 
 
+def neighbour(quota: str = "500", seconds: str = "8") -> None:
+    """On nine nodes with TLS, a client makes 1,000 calls a second: alone, beside 520 puts of 100 KB a second, and once those have a quota."""
+    with cluster("--nodes=9", "--shards=1", "--tls") as nodes:
+        subprocess.run([STRATUM, "certs", "client", "loud", "--certs", nodes.file.parent / "certs"], check=True, capture_output=True)
+        subprocess.run(nodes.command("access", "grant", "loud", "admin", "cluster"), check=True, capture_output=True)
+        quiet = nodes.command("bench", "--keys=1000", "--reads=50", "--rate=1000", f"--seconds={seconds}")
+        run(quiet)
+        loud = ["bench", "--as=loud", "--table=large", "--keys=1000", "--no-load", "--reads=0", "--value-bytes=100000", "--rate=520", "--seconds=600"]
+        flood = subprocess.Popen(nodes.command(*loud), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        try:
+            run(quiet)
+            subprocess.run(nodes.command("quota", "set", "client", "loud", "--rate", quota), check=True, capture_output=True)
+            time.sleep(5)
+            run(quiet)
+            if flood.poll() is not None:
+                sys.exit("the flood ended early")
+            subprocess.run(nodes.command("quota", "list"), check=True)
+        finally:
+            flood.kill()
+
+
 def stutter(pid: int, done: threading.Event) -> None:
     while not done.wait(0.01):
         os.kill(pid, signal.SIGSTOP)
@@ -133,4 +154,4 @@ def log(rate: str = "250000") -> None:
     run([f"{STRATUM}-lab", "log", "--scratch", f"--rate={rate}"])
 
 
-FIGURES: list[Callable[..., None]] = [table, hot_key, lone, barriers, slow_follower, crowded, log]
+FIGURES: list[Callable[..., None]] = [table, hot_key, lone, barriers, slow_follower, crowded, neighbour, log]

@@ -37,9 +37,10 @@ impl ZooKeeper {
         let (address, folder) = (unused_address(), cluster.folder().join("zookeeper"));
         let (ip, port) = address.split_once(':').unwrap();
         let config = cluster.folder().join("zoo.cfg");
+        // No log outgrows its first padding. A batch can overrun that, and leave a log with no zeros at its end.
         let settings = format!(
             "dataDir={}\nclientPortAddress={ip}\nclientPort={port}\nmaxSessionTimeout={}\n\
-             forceSync=no\npreAllocSize=64\nsnapCount=600\nadmin.enableServer=false\n\
+             forceSync=no\npreAllocSize=4096\nsnapCount=600\nadmin.enableServer=false\n\
              extendedTypesEnabled=true\n",
             folder.display(),
             TIMEOUT.as_millis()

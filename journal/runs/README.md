@@ -31,3 +31,5 @@ Measurements and checks of earlier builds. [The benchmarks](../../docs/benchmark
 - [The floors of large clusters](large-clusters-at-15c0033b.md), at 15c0033b
 - [The floors of speed, plain and guided](floors-at-afa70e52.md), at afa70e52, in turn with 97c10ed1
 - [The promises, checked by the witness](promises-by-the-witness.md), under heavy load
+- [Benchmarks of builds before e705ede9](benchmarks-before-e705ede9.md)
+- [The floors of speed at e705ede9](floors-at-e705ede9.md), plain and guided, in turn with 97c10ed1

@@ -60,7 +60,7 @@ That is less than we guessed, since a full node batches by itself. The limit of 
 Renewals that overlap wait up to 20 ms for each other. A lease lasts seconds, so we took the CPU. At five replicas' own ports, with 600 a second each, that saved only 6%.
 
 ## On an idle machine
-[The benchmarks](../../../docs/benchmarks.md#the-etcd-port) have the table, beside etcd 3.7.5. The worst gaps:
+[The benchmarks](../../runs/benchmarks-before-e705ede9.md#the-etcd-port) have the table, beside etcd 3.7.5. The worst gaps:
 - **A put at a light rate takes 5 ms, where etcd takes 1.5** with its log in memory. A steady stream of writes shares rounds that are up to 6 ms apart.
 - **A list of 20 MB takes twice as long through a gateway.** Half of the gateway's time is copying and page faults. It decodes the answer and encodes it again; to pass the bytes on would save about a third of its part (from the profile).
 

@@ -101,6 +101,7 @@ impl<D: Database> Served<D> {
 
 impl Probes {
     fn note_ran(&mut self, queued: Instant, now: Instant) {
+        stratum_host::stat!("probe", now - queued, 1);
         let is_late = now - queued > LATE;
         self.late_in_a_row = if is_late { self.late_in_a_row.saturating_add(1) } else { 0 };
         let must_shed =

@@ -117,7 +117,7 @@ impl Detector {
             standing if standing > overload.cost_max => overload.cost_max,
             standing => {
                 let swing = overload.cost_max.saturating_sub(standing);
-                let needed = swing + overload.cost_served_in(Timing::QUEUE_WAIT_TARGET);
+                let needed = swing + overload.cost_served_in(crate::micros!("qtarget", 5000));
                 overload.cost_max.midpoint(needed)
             }
         };

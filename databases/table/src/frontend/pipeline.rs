@@ -134,6 +134,7 @@ impl Pipeline {
         let (mut served, mut bytes, mut shed, mut is_full) = (0, 0, 0, false);
         while !is_full && let Some(message) = backlog.front(now) {
             exchange.arrived = message.arrived;
+            match (message.kind, message.is_shed) { (_, true) => {} (Some(Kind::Update), _) => stratum_host::stat!("wait.upd", now - message.arrived, 1), _ => {} }
             let mut rest = &message.calls[..];
             while !is_full && let Some(call) = Batch::take_item(&mut rest)? {
                 if message.kind.is_some_and(|kind| kind != kind_of(call)) {
@@ -149,8 +150,8 @@ impl Pipeline {
                         *wide_write = admit(exchange, message.calls.slice_ref(call))?;
                     }
                 }
-                is_full = served == TURN_CALLS_MAX
-                    || bytes >= TURN_BYTES_MAX
+                is_full = served >= stratum_host::knob!("tcalls", 1024) as usize
+                    || bytes >= stratum_host::knob!("tbytes", TURN_BYTES_MAX as i64) as usize
                     || shed == TURN_SHED_MAX
                     || wide_write.is_some();
             }

@@ -77,6 +77,7 @@ impl Cadence {
     }
 
     pub fn begin_round(&mut self, now: Instant, commit_time: Duration) {
+        stratum_host::stat!("commit", commit_time, 1);
         let round = std::mem::take(&mut self.next);
         if now - self.last_began >= LULL {
             self.gap = Duration::ZERO;
@@ -85,10 +86,10 @@ impl Cadence {
         self.bytes = self.bytes * MEMORY + round.bytes as f64;
         self.seconds = self.seconds * MEMORY + since_last.as_secs_f64();
         let until_worthy =
-            Duration::from_secs_f64(self.seconds * WORTHY_BYTES / self.bytes.max(1.0));
+            Duration::from_secs_f64(self.seconds * stratum_host::knob!("worthy", WORTHY_BYTES as i64) as f64 / self.bytes.max(1.0));
         // A forwarded write takes about as long again, to come here and to hear of its commit.
         let transit = commit_time * (1 + u32::from(round.has_forwarded));
-        let gap_max = until_worthy.min(LATENCY_TARGET.saturating_sub(transit)).max(STREAM_GAP_MIN);
+        let gap_max = until_worthy.min(stratum_host::micros!("wtarget", 6000).saturating_sub(transit)).max(stratum_host::micros!("floor", STREAM_GAP_MIN.as_micros() as i64));
         let gap = match round.has_overlapped {
             true => self.gap + 2 * STEP,
             false => self.gap.saturating_sub(STEP),

@@ -50,7 +50,7 @@ impl ApplyPace {
 
     pub fn note_sent(&mut self, weight: usize, now: Instant) {
         let own_share = (self.own_bytes / self.bytes.max(1.0)).clamp(OWN_SHARE_MIN, 1.0);
-        let gap = self.time_to_play(weight).div_f64(own_share * BUSY_SHARE_MAX);
+        let gap = self.time_to_play(weight).div_f64(own_share * BUSY_SHARE_MAX * stratum_host::knob!("share", 90) as f64 / 90.0);
         let excess = self.lag.saturating_sub(PLAYING_TIME);
         let stretch = STRETCH_MAX.min(1.0 + excess.div_duration_f64(LAG_THAT_DOUBLES_GAPS));
         self.played_by = self.played_by.max(now) + gap.min(GAP_MAX).mul_f64(stretch);
@@ -58,7 +58,7 @@ impl ApplyPace {
 
     /// When the next batch may be sent, unless it may now. That is early enough for a late timer.
     pub fn wait_until(&self, now: Instant) -> Option<Instant> {
-        let wait = (self.played_by - now).saturating_sub(PLAYING_TIME * 3 / 4);
+        let wait = (self.played_by - now).saturating_sub(stratum_host::micros!("play", 4000) * 3 / 4);
         (!wait.is_zero()).then(|| now + wait)
     }
 

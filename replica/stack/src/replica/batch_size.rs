@@ -32,7 +32,7 @@ impl BatchSize {
         if self.seconds == 0.0 {
             return WEIGHT_MAX;
         }
-        let weight = self.weight / self.seconds * PLAYING_TIME.as_secs_f64();
+        let weight = self.weight / self.seconds * stratum_host::micros!("play", 4000).as_secs_f64();
         (weight as usize).clamp(WEIGHT_MIN, WEIGHT_MAX)
     }
 }

@@ -69,7 +69,7 @@ impl Credit {
         // A batch must be quick to apply, and a small part of what the log takes without a queue.
         let (playable, window) = (self.batch_size.weight_max(), self.window.bytes());
         let (entries_max, weight_max) = match class {
-            Class::Urgent | Class::Common => (ENTRIES_IN_FLIGHT_MAX, playable),
+            Class::Urgent | Class::Common => (stratum_host::knob!("flight", 8) as usize, playable),
             Class::Bulky if now < self.others_about_until => {
                 (BULKY_IN_FLIGHT_AMONG_OTHERS_MAX, batch_size::WEIGHT_MAX)
             }

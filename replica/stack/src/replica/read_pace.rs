@@ -53,6 +53,7 @@ impl ReadPace {
     pub fn begin_round(&mut self, now: Instant, reads: u64, last_arrival: Instant) {
         let (gap, has_overlapped) = (self.gap(), std::mem::take(&mut self.has_overlapped));
         let kept_coming = reads > 1 && (has_overlapped || now - last_arrival <= gap / 3);
+        stratum_host::stat!("gap", now - self.last_began, 1);
         let was_spaced = self.credit > 0 && kept_coming;
         self.lateness =
             if was_spaced { (now - self.due()).min(gap * 2 / 3) } else { Duration::ZERO };
@@ -78,11 +79,11 @@ impl ReadPace {
 
     fn gap(&self) -> Duration {
         // A gap gathers `gap / spacing` reads, which wait half of it each.
-        let squared = 2.0 * WAITS_WORTH_A_ROUND.as_secs_f64() * self.spacing.as_secs_f64();
-        let worthy = Duration::from_secs_f64(squared.sqrt()).clamp(GAP_MIN, GAP_MAX);
+        let squared = 2.0 * stratum_host::micros!("rworth", WAITS_WORTH_A_ROUND.as_micros() as i64).as_secs_f64() * self.spacing.as_secs_f64();
+        let worthy = Duration::from_secs_f64(squared.sqrt()).min(stratum_host::micros!("rmax", 1500)).max(stratum_host::micros!("rmin", GAP_MIN.as_micros() as i64));
         let wait_for_cores = self.mean_round_time.saturating_sub(self.least_round_time);
-        let allowed = DELAY_MAX.saturating_sub(self.mean_round_time);
-        worthy.min(allowed).max((wait_for_cores / 2).min(CROWDED_GAP_MAX))
+        let allowed = stratum_host::micros!("rdelay", 2200).saturating_sub(self.mean_round_time);
+        worthy.min(allowed).max((wait_for_cores / 2).min(stratum_host::micros!("crowd", CROWDED_GAP_MAX.as_micros() as i64)))
     }
 }
 

@@ -50,7 +50,7 @@ impl Demand {
 
     pub fn is_met_by(&self, loops: usize) -> bool {
         let ([_, long], is_surge) = (self.cores, self.updated < self.surge_until);
-        long <= loops as f32 * if is_surge { SURGE_UTILIZATION_MAX } else { UTILIZATION_MAX }
+        long <= loops as f32 * if is_surge { SURGE_UTILIZATION_MAX } else { UTILIZATION_MAX } * crate::knob!("util", 80) as f32 / 80.0
     }
 }
 

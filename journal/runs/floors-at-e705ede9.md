@@ -26,3 +26,20 @@ The machine slowed as it went: 97c10ed1's own cores rose by half, and a run of `
 **But withheld CPU does not explain every miss.** The guided build's last run of the main job lost only 8 s, and its two short runs with long tails lost none. We did not trace those.
 
 The time ran out before the peak, failovers, floods, TLS, the real ZooKeeper and etcd, sessions, catching up and the other workloads.
+
+## Three more rounds
+The main job alone, for 60 s, on another machine of that kind. The guided build was of 2244821d, whose product code is the release's. Its memory was not touched first.
+
+| build, in turn | CPU-seconds withheld | calls a core | reads' p50/p99, ms | writes' | failed |
+| --- | --- | --- | --- | --- | --- |
+| 97c10ed1 | 0 | 59,600 | 2.43/4.99 | 7.26/16.1 | 0 |
+| guided | 3 | 80,200 | 2.40/5.60 | 4.86/11.7 | 0 |
+| 97c10ed1 | 357 | 43,500 | 5.12/17.5 | 13.0/35.6 | 0 |
+| guided | 498 | 71,100 | 15.0/301 | 23.3/240 | 4,927 |
+| 97c10ed1 | 389 | 42,200 | 5.66/18.6 | 14.1/36.9 | 0 |
+| guided | 388 | 68,900 | 5.66/113 | 12.1/132 | 0 |
+
+The quiet round gave 1.35 times, outside the read limit. In the other two the referee was at its limit too, and the failures were its drops of calls.
+
+**So the new code does seem to bear a starved host worse.** In the last round both builds lost the same CPU, and its read p99 was six times as long. Our stand-in for such a host had shown no clear difference,
+but its mildest scene had pointed the same way. We guess that with fewer loops each one that is stopped holds up more calls. That was not tried.

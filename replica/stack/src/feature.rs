@@ -174,6 +174,8 @@ features! {
         /// A dataset's record may have an operation, which keeps it closed, and a table may be loaded meanwhile.
         UnfinishedDatasets,
     }
+    Ninth {
+    }
 }
 
 impl Format {

@@ -24,14 +24,15 @@ pub enum Format {
     Sixth,
     Seventh,
     Eighth,
+    Ninth,
 }
 
 impl Format {
-    pub const NEWEST: Self = Self::Eighth;
+    pub const NEWEST: Self = Self::Ninth;
     /// The oldest in which this release logs entries. A shard in an earlier format is raised to it by
     /// its next entry, so only code that applies entries has to know the earlier ones.
     pub const PREVIOUS: Self = Self::Seventh;
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::First,
         Self::Second,
         Self::Third,
@@ -40,6 +41,7 @@ impl Format {
         Self::Sixth,
         Self::Seventh,
         Self::Eighth,
+        Self::Ninth,
     ];
 
     /// The format with this number, or the newest that this build has below it.

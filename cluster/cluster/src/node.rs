@@ -185,6 +185,7 @@ impl Node {
             self.watch_for_stalls(),
             self.discard_old_stores(),
             self.drop_records_left_behind(),
+            self.keep_finishing_drops(),
             self.keep_erasing_dropped_shards(),
             self.control_while_leading()
         );

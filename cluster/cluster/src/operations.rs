@@ -4,7 +4,7 @@ use stratum_stack::{Database, DatasetId, Failure, FailureKind, Feature, Operatio
 
 use crate::Node;
 use crate::directory::unavailable;
-use crate::map::{Key, Map};
+use crate::map::{Key, Map, RestoreRecord};
 
 impl Node {
     /// Refuses while nodes of the last release may run, which would not keep a dataset closed.
@@ -38,13 +38,17 @@ impl Node {
         own.map(|dataset| dataset.id).ok_or_else(|| FailureKind::Invalid.because(taken()))
     }
 
-    /// Whether `stratum recover` has begun since the operation did. Shards may then lack what it wrote.
+    /// Whether `stratum recover` has begun since the operation did, or the cluster was restored with it
+    /// under way. Shards may then lack what it wrote.
     pub async fn has_recovered_since(&self, operation: &Operation) -> Result<bool, Failure> {
         Ok(self.last_recovery_attempt().await? != operation.last_recovery)
     }
 
+    /// A restore counts as a cluster's first, and is known by its floor.
     async fn last_recovery_attempt(&self) -> Result<Option<u32>, Failure> {
-        self.read_record(Key::RecoveryAttempt).await.map_err(unavailable)
+        let attempt = self.read_record(Key::RecoveryAttempt).await.map_err(unavailable)?;
+        let restore = self.read_record::<RestoreRecord>(Key::Restore).await.map_err(unavailable)?;
+        Ok(attempt.or(restore.and_then(|it| it.floor).map(|floor| floor.value as u32)))
     }
 }
 

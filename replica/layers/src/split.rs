@@ -62,6 +62,8 @@ pub enum Header {
     Sweep,
     /// A dataset is about to be made on this child shard.
     Admit(DatasetId),
+    /// From format 9 on.
+    Close,
 }
 
 pub struct Split {
@@ -103,6 +105,11 @@ impl Split {
     /// Lets a child shard have a part of a new dataset, whose ID must have been drawn after the fork.
     pub async fn admit(&self, dataset: DatasetId) -> Result<(), Failure> {
         self.context.propose(&Header::Admit(dataset)).await.map(drop)
+    }
+
+    /// Has the shard refuse every command that is proposed from now on, since it is to be dropped.
+    pub async fn close(&self) -> Result<(), Failure> {
+        self.context.propose(&Header::Close).await.map(drop)
     }
 
     /// Names the child shard whenever a store is loaded that has yet to release one. The entry that
@@ -289,6 +296,7 @@ impl Layer for Split {
             Header::Release(child) => Self::apply_release(txn, child)?,
             Header::Sweep => self.apply_sweep(txn, &rest)?,
             Header::Admit(dataset) => txn.admit(dataset),
+            Header::Close => txn.set_closed(true),
         }
         rest.apply(txn)
     }

@@ -175,6 +175,10 @@ features! {
         UnfinishedDatasets,
     }
     Ninth {
+        /// Each restore point names the one that was stored before it.
+        PointsAreChained,
+        /// While a backup runs, an instance's log is closed to writes and saved before it is dropped.
+        InstancesCloseBeforeDrops,
     }
 }
 

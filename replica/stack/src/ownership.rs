@@ -51,6 +51,8 @@ pub struct Ownership {
     /// The first dataset that was made on this child shard. The store that it was forked from had no
     /// row of that, or of any later one.
     first_admitted: Option<DatasetId>,
+    /// It is about to be dropped, and takes no proposer's command. A recovery or a restore opens it again.
+    pub is_closed: bool,
 }
 
 pub(crate) static UNDIVIDED: Ownership = Ownership {
@@ -59,6 +61,7 @@ pub(crate) static UNDIVIDED: Ownership = Ownership {
     has_dependant: false,
     dropped: BTreeMap::new(),
     first_admitted: None,
+    is_closed: false,
 };
 
 impl Ownership {
@@ -131,7 +134,7 @@ impl Ownership {
     }
 
     /// Those that no split has made another shard's, whether or not the dataset is dropped.
-    pub(crate) fn hashes_kept(&self, dataset: DatasetId) -> RangeInclusive<u64> {
+    pub fn hashes_kept(&self, dataset: DatasetId) -> RangeInclusive<u64> {
         let is_of_it = |slice: &&Slice| slice.dataset == dataset;
         let Some((first, last)) = self.first_hashes(dataset) else { return NO_HASHES };
         let ceded = self.ceded.iter().map(|(slice, _)| slice).filter(is_of_it);

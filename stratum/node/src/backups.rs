@@ -8,7 +8,10 @@ use axum::routing::post;
 use axum::{Json, Router};
 use serde::Deserialize;
 use stratum_cluster::Node;
-use stratum_cluster::backup::{BackupStatus, Backups, Plan, Restoration, Restored, Waited};
+use stratum_cluster::backup::{
+    BackupStatus, Backups, Fate, Named, Plan, Restoration, Restored, Waited,
+};
+use stratum_services::backup::BackupId;
 use stratum_stack::WallTime;
 
 use super::http::{Refusal, Reply, reply};
@@ -23,6 +26,7 @@ pub(super) fn routes(node: &Node) -> Router<Node> {
         .route("/v1/backup/stop", post(stop))
         .route("/v1/backup/status", post(status))
         .route("/v1/backup/wait", post(wait))
+        .route("/v1/backup/fate", post(fate))
         .route("/v1/restore", post(restore))
         .with_state(of(node))
 }
@@ -70,6 +74,13 @@ struct WaitOptions {
 
 async fn wait(State(backups): State<Backups>, Query(options): Query<WaitOptions>) -> Reply<Waited> {
     reply(backups.wait(Duration::from_millis(options.timeout_ms.into())).await)
+}
+
+async fn fate(
+    State(backups): State<Backups>,
+    Json((backup, named)): Json<(BackupId, Named)>,
+) -> Reply<Option<Fate>> {
+    reply(backups.fate(backup, &named).await)
 }
 
 async fn restore(

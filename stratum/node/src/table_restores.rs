@@ -8,7 +8,8 @@ use axum::{Extension, Router};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stratum_access::Permit;
-use stratum_cluster::Node;
+use stratum_cluster::backup::Source;
+use stratum_cluster::{AdminError, Node};
 use stratum_serving::Served;
 use stratum_stack::{DatasetId, Failure, FailureKind};
 use stratum_table::frontend::Restorer;
@@ -43,6 +44,7 @@ pub struct Beginning {
     /// Random, and the same in each repeat.
     pub operation: u64,
     pub what: String,
+    pub source: Option<Source>,
 }
 
 #[derive(Clone)]
@@ -59,6 +61,7 @@ pub(super) fn routes(node: &Node) -> Router<Node> {
         .route("/v1/restore/table/begin", post(begin))
         .route("/v1/restore/table/load", post(load))
         .route("/v1/restore/table/finish", post(finish))
+        .route("/v1/restore/table/obstacles", post(obstacles))
         .route("/v1/restore/table/abandon", post(abandon))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .with_state(Restores {
@@ -78,15 +81,19 @@ async fn begin(
     body: Bytes,
 ) -> Reply<DatasetId> {
     let beginning = async {
-        let Beginning { name, revision, shards, operation, what } = decode(&body)?;
+        let Beginning { name, revision, shards, operation, what, source } = decode(&body)?;
         Restorer::check_name(&name)?;
         let action = format!("/v1/restore/table/begin {name:?} {what:?}");
-        permit
-            .audited(
-                action,
-                node.begin_dataset::<Table>((&name, revision), shards, operation, what),
-            )
-            .await
+        let making = async {
+            if let Some(source) = source {
+                node.raise_token_floor_above(source).await.map_err(|why| match why {
+                    AdminError::Invalid(why) => FailureKind::Invalid.because(why),
+                    why => FailureKind::Unavailable.because(why.to_string()),
+                })?;
+            }
+            node.begin_dataset::<Table>((&name, revision), shards, operation, what).await
+        };
+        permit.audited(action, making).await
     };
     reply(beginning.await)
 }
@@ -106,6 +113,10 @@ async fn finish(State(restores): State<Restores>, body: Bytes) -> Reply<bool> {
         restores.finish(&name, table, settings).await
     };
     reply(finishing.await.map_err(explain_drop))
+}
+
+async fn obstacles(State(restores): State<Restores>, body: Bytes) -> Reply<Vec<String>> {
+    reply(async { restores.restorer.obstacles(&decode::<String>(&body)?).await }.await)
 }
 
 async fn abandon(
@@ -144,7 +155,7 @@ impl Restores {
         let is_built = self.restorer.has_built_indexes(&table).await?;
         // Only now, since a shard that had lost rows could not have answered without a recovery.
         if self.node.has_recovered_since(operation).await? {
-            let why = "`stratum recover` has run meanwhile, so the table may lack rows";
+            let why = "the cluster was recovered or restored meanwhile, so the table may lack rows";
             return Err(FailureKind::Invalid.because(why));
         }
         Ok(is_built && self.served.open(name, &table).await?)

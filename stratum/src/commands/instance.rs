@@ -1,15 +1,15 @@
 //! `stratum instance`.
 
-use std::io::{IsTerminal, stderr, stdin};
+use std::io::{IsTerminal, stderr, stdin, stdout};
 
 use anyhow::{Context, ensure};
-use stratum_cluster::backup::{InstanceRestoration, Restorable};
+use stratum_cluster::backup::{InstanceRestoration, Named, Restorable};
 use stratum_cluster::{Instance, InstanceChange, InstanceStatus, NewInstance};
 use stratum_kv::Kv;
 use stratum_namespace::Namespace;
 use stratum_stack::Database;
 
-use super::backup::place::{Consent, Moment, shown};
+use super::backup::place::{Consent, Moment, shown, verified};
 use super::recover::Tokens;
 use super::{confirm_drop, listed};
 use crate::admin_client::AdminClient;
@@ -113,8 +113,9 @@ impl Args {
                 insecure,
             } => {
                 let (source, allow_behind) = (moment.place.destination()?, moment.allow_behind);
-                let Restorable { time, point, .. } =
-                    moment.verify(Some(&saved_name), consent.yes)?;
+                let named = Named::Instance(saved_name.clone());
+                let chosen = moment.choose_named(&named, &admin, consent.yes, &mut stdout())?;
+                let Restorable { time, point, .. } = verified(chosen)?;
                 let (name, floor) = (to.unwrap_or(saved_name.clone()), tokens.floor);
                 let restoration = InstanceRestoration {
                     source,

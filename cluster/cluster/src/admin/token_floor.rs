@@ -26,9 +26,9 @@ pub fn check_requested_floor(requested: u64) -> Result<(), AdminError> {
 }
 
 impl Node {
-    /// For an instance that is restored or made again. That may be routine, and must not use up what a
-    /// disaster will need. `found` is its backup's floor, if it has one.
-    pub(crate) async fn raise_token_floor_for_instance(
+    /// For a table or an instance that is restored, or an instance that is made again. That must not use up
+    /// what a disaster will need. `found` is its backup's floor, if it has one.
+    pub(crate) async fn raise_token_floor_routinely(
         &self,
         found: TokenFloor,
         requested: u64,

@@ -5,11 +5,12 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use stratum_services::backup::{Archive, BackupError, Recipe, Vault};
+use stratum_services::backup::{Archive, BackupError, BackupId, Recipe, Vault};
 use stratum_stack::{DatasetId, Feature, Format, Mark, WallTime};
 use stratum_types::LogId;
 
 use super::legacy::{Candidates, Moments, point_printed_as};
+use super::named::{Found, Named, Source};
 use super::point_index::PointIndex;
 use super::points::SavedPoint;
 use super::saved_map::SavedMap;
@@ -20,10 +21,12 @@ const SHARDS_AT_ONCE: usize = 4;
 pub type Span = RangeInclusive<WallTime>;
 
 pub struct Contents {
-    vault: Vault,
-    points: PointIndex,
-    /// From before the backup took points.
+    pub(super) vault: Vault,
+    pub(super) points: PointIndex,
+    /// From while the backup took no points.
     moments: Moments,
+    /// What it has been narrowed to.
+    pub(super) named: Option<(Named, Found)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +46,10 @@ pub struct Restorable {
     pub is_earlier: bool,
     /// The shards that may lack writes which others' writes came after.
     pub behind: Vec<LogId>,
+    /// Why it may lack writes that were acknowledged before a drop.
+    pub shortfall: Option<String>,
+    /// The dataset whose drop its recipes lead to. It then has no other, and is later than its point.
+    pub dropped: Option<DatasetId>,
     pub(super) vault: Vault,
     pub(super) map: SavedMap,
     pub(super) recipes: BTreeMap<LogId, Recipe>,
@@ -56,22 +63,36 @@ impl Contents {
     pub async fn read(archive: Arc<dyn Archive>) -> Result<Self, BackupError> {
         let vault = Vault::find(archive).await?;
         let (points, moments) = (PointIndex::read(&vault).await?, Moments::read(&vault).await?);
-        Ok(Self { vault, points, moments })
+        Ok(Self { vault, points, moments, named: None })
     }
 
-    /// Keeps only the shard of the named instance, for as long as there was one.
-    pub async fn of_instance(mut self, name: &str) -> Result<Self, BackupError> {
-        let is_known = self.points.keep_instance(name).await? | self.moments.keep_instance(name);
-        is_known
-            .then_some(self)
-            .ok_or_else(|| BackupError::Refused(format!("it has no named instance {name:?}")))
+    pub fn id(&self) -> BackupId {
+        self.vault.id()
     }
 
-    /// Takes the last point that has this dataset for the latest.
-    pub async fn of_dataset(mut self, database: &str, name: &str) -> Result<Self, BackupError> {
-        let is_known = self.points.end_with_dataset(database, name).await?;
-        let unknown = || format!("no restore point in it has a {database} {name:?}");
-        is_known.then_some(self).ok_or_else(|| BackupError::Refused(unknown()))
+    /// Takes the last point that has this name for the latest. Of an instance, it keeps only the shard.
+    pub async fn of(mut self, named: &Named) -> Result<Self, BackupError> {
+        let mut found = self.points.end_with(named).await?;
+        let unknown = match named {
+            Named::Dataset { database, name } => {
+                format!("no restore point in it has a {database} {name:?}")
+            }
+            Named::Instance(name) => {
+                self.points.keep_instance(name).await?;
+                let in_moments = self.moments.find_instance(name);
+                if self.are_moments_newer().await? {
+                    found = in_moments.or(found.map(|it| Found { is_dropped: true, ..it }));
+                } else if found.is_none() {
+                    let has_points = !self.points.batches.is_empty();
+                    found = in_moments
+                        .map(|it| Found { is_dropped: it.is_dropped || has_points, ..it });
+                }
+                self.moments.keep_instance(name);
+                format!("it has no named instance {name:?}")
+            }
+        };
+        self.named = Some((named.clone(), found.ok_or(BackupError::Refused(unknown))?));
+        Ok(self)
     }
 
     /// Lets it offer points in which some shard is behind, or is not shipped up to its mark.
@@ -94,7 +115,7 @@ impl Contents {
 
     /// The number of the point that would be the latest, if it were whole.
     pub async fn last_point(&self) -> Result<Option<u64>, BackupError> {
-        self.points.last_number().await
+        Ok(self.points.last_point().await?.map(|point| point.number))
     }
 
     /// Every point, whether or not it is whole.
@@ -113,6 +134,9 @@ impl Contents {
         let mut chosen = match wanted {
             Wanted::Point(number) => self.of_point(self.points.numbered(number).await?).await?,
             Wanted::At(time) => self.at(time).await?,
+            Wanted::Latest if self.are_moments_newer().await? => {
+                self.moments.at(self.moments.latest()?).await?
+            }
             Wanted::Latest => match self.points.latest().await? {
                 Some(point) => self.of_point(point).await?,
                 None if self.moments.is_empty() => {
@@ -121,20 +145,31 @@ impl Contents {
                 None => self.moments.at(self.moments.latest()?).await?,
             },
         };
+        self.take_newest_rights(&mut chosen.map).await.map(|()| chosen)
+    }
+
+    pub(super) async fn take_newest_rights(&self, map: &mut SavedMap) -> Result<(), BackupError> {
         match self.points.newest_map().await {
-            Some(newest) => {
+            Some(newest) if !self.are_moments_newer().await? => {
                 let newest = unless_lost(newest)?;
                 // Its IDs are used up all the same, and it shows whether logins are asked for.
                 if newest.is_none()
                     && let Some(last) = SavedMap::last_sound(&self.vault).await?
                 {
-                    chosen.map.take_rights_of(Some(&last));
+                    map.take_rights_of(Some(&last));
                 }
-                chosen.map.take_rights_of(newest.as_ref());
+                map.take_rights_of(newest.as_ref());
             }
-            None => chosen.map.take_rights_of(self.moments.newest_map()),
+            _ => map.take_rights_of(self.moments.newest_map()),
         }
-        Ok(chosen)
+        Ok(())
+    }
+
+    /// A recovery may take a cluster back to before format 8, and so to moments. Its floor shows that.
+    async fn are_moments_newer(&self) -> Result<bool, BackupError> {
+        let Some(floor) = self.moments.token_floor() else { return Ok(false) };
+        let last = SavedMap::last_sound(&self.vault).await?;
+        Ok(last.is_some_and(|map| map.token_floor < Some(floor)))
     }
 
     async fn at(&self, time: WallTime) -> Result<Restorable, BackupError> {
@@ -161,21 +196,12 @@ impl Contents {
         let parts = self.points.parts(&point).await?;
         let mut map = SavedMap::read(&self.vault, point.map).await?;
         map.shards.retain(|shard, _| parts.contains_key(shard));
-        Ok(Restorable {
-            time: point.label,
-            point: Some(point.number),
-            is_earlier: false,
-            behind: parts
-                .iter()
-                .filter(|(_, part)| part.is_behind)
-                .map(|(&shard, _)| shard)
-                .collect(),
-            vault: self.vault.clone(),
-            map,
-            marks: parts.iter().map(|(&shard, part)| (shard, part.mark)).collect(),
-            recipes: parts.into_iter().map(|(shard, part)| (shard, part.recipe)).collect(),
-            candidates: None,
-        })
+        let behind =
+            parts.iter().filter(|(_, part)| part.is_behind).map(|(&shard, _)| shard).collect();
+        let marks = parts.iter().map(|(&shard, part)| (shard, part.mark)).collect();
+        let recipes = parts.into_iter().map(|(shard, part)| (shard, part.recipe)).collect();
+        let plain = Restorable::new(point.label, self.vault.clone(), map, recipes);
+        Ok(Restorable { point: Some(point.number), behind, marks, ..plain })
     }
 
     /// For a node, which takes no earlier point than it was asked for: only the command asks first.
@@ -195,6 +221,32 @@ impl Contents {
 }
 
 impl Restorable {
+    pub(super) fn new(
+        time: WallTime,
+        vault: Vault,
+        map: SavedMap,
+        recipes: BTreeMap<LogId, Recipe>,
+    ) -> Self {
+        let (point, is_earlier, behind, shortfall, dropped, marks, candidates) = Default::default();
+        Self {
+            time,
+            point,
+            is_earlier,
+            behind,
+            shortfall,
+            dropped,
+            vault,
+            map,
+            recipes,
+            marks,
+            candidates,
+        }
+    }
+
+    pub fn source(&self) -> Source {
+        Source { backup: self.vault.id(), token_floor: self.map.token_floor.unwrap_or_default() }
+    }
+
     /// Reads and checks every object that a restore would.
     pub async fn verify(&self) -> Result<(), BackupError> {
         let verifying = self.recipes.values().map(|recipe| recipe.verify(&self.vault));

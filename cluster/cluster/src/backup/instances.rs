@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use stratum_stack::{Format, WallTime};
 
 use super::restore::{POSITIONS_SKIPPED, Rebuild};
-use super::{Backups, Contents, Destination};
+use super::{Backups, Contents, Destination, Named};
 use crate::admin::{check_requested_floor, unavailable};
 use crate::instances::Beginning;
 use crate::{AdminError, InstanceChange, NewInstance};
@@ -54,7 +54,7 @@ impl Backups {
         let contents = Contents::read(self.archive(&source)?).await?;
         let point = contents
             .allowing_behind(allow_behind)
-            .of_instance(&saved_name)
+            .of(&Named::Instance(saved_name.clone()))
             .await?
             .exactly(time, point)
             .await?;
@@ -78,7 +78,7 @@ impl Backups {
             )));
         }
         let last_floor = point.map.token_floor.unwrap_or_default();
-        let floor = self.node.raise_token_floor_for_instance(last_floor, requested_floor).await?;
+        let floor = self.node.raise_token_floor_routinely(last_floor, requested_floor).await?;
         let start = point.recipes[&saved_shard].end() + POSITIONS_SKIPPED;
         let mark = point.marks.get(&saved_shard).copied();
         let fill = |shard| async move {

@@ -9,6 +9,7 @@
 //! pruning      deletes what has expired
 //! contents     what an archive can be restored to, by its `point_index`
 //! restore      founds a cluster on that, and `instances` restores one by itself
+//! named        finds the last state of one dataset or instance, also after its drop
 //! export       reads one dataset out of it
 //! legacy       the same for archives of formats 1 to 7
 //! ```
@@ -18,6 +19,7 @@ mod contents;
 mod export;
 mod instances;
 mod legacy;
+mod named;
 mod plan;
 mod point_index;
 mod points;
@@ -44,6 +46,7 @@ pub use self::contents::{Contents, Restorable, Span, Wanted};
 pub use self::export::{Export, Workspace};
 pub use self::instances::InstanceRestoration;
 pub use self::legacy::MARGIN;
+pub use self::named::{Fate, Named, Source};
 pub use self::plan::{BackupStatus, Destination, Plan};
 use self::plan::{PLAN, PlanRecord};
 pub use self::points::SavedPoint;

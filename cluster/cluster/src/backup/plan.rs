@@ -38,7 +38,7 @@ pub struct Plan {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct PlanRecord {
-    id: BackupId,
+    pub id: BackupId,
     pub plan: Option<Plan>,
     /// It has a whole restore point, or began with points. So it saves no [moments](super::legacy).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

@@ -9,6 +9,7 @@ use stratum_stack::{Mark, WallTime};
 use stratum_types::LogId;
 
 use super::contents::Span;
+use super::named::{Found, Named};
 use super::points::{Batch, Head, PRINTED, SavedPoint};
 use super::saved_map::SavedMap;
 use super::unless_lost;
@@ -23,8 +24,9 @@ pub(super) struct PointIndex {
     pub batches: Vec<Batch>,
     /// The newest that was written, which may be lost.
     newest: Option<Batch>,
+    head: Head,
     printed: u64,
-    catalogs: Catalogs,
+    pub catalogs: Catalogs,
     /// The shards that have had one instance's name, if only they count.
     instance: Option<BTreeSet<LogId>>,
     /// No later point has the instance or the dataset that is wanted.
@@ -52,6 +54,7 @@ impl PointIndex {
             vault,
             batches,
             newest,
+            head,
             printed,
             catalogs,
             instance: None,
@@ -60,45 +63,42 @@ impl PointIndex {
         })
     }
 
-    /// Keeps only the shard of the named instance. Returns whether any point has one.
-    pub async fn keep_instance(&mut self, name: &str) -> Result<bool, BackupError> {
-        let (numbers, mut shards, mut last) =
-            (SavedMap::list(&self.vault).await?, BTreeSet::new(), 0);
-        for (index, &number) in numbers.iter().enumerate() {
+    /// Keeps only the shards that the named instance has had.
+    pub async fn keep_instance(&mut self, name: &str) -> Result<(), BackupError> {
+        let mut shards = BTreeSet::new();
+        for number in SavedMap::list(&self.vault).await?.into_iter().filter(|&it| it <= self.last) {
             let map = unless_lost(SavedMap::read(&self.vault, number).await)?;
-            if let Some((shard, _)) = map.as_ref().and_then(|map| map.instance(name)) {
-                shards.insert(shard);
-                last = numbers.get(index + 1).map_or(u64::MAX, |next| next - 1);
-            }
+            shards.extend(map.as_ref().and_then(|map| map.instance(name)).map(|(shard, _)| shard));
         }
-        (self.instance, self.last) = (Some(shards), last);
-        Ok(last > 0)
+        self.instance = Some(shards);
+        Ok(())
     }
 
-    /// Has [`latest`](Self::latest) pass over the points since a dataset went. Returns whether any has it.
-    pub async fn end_with_dataset(
-        &mut self,
-        database: &str,
-        name: &str,
-    ) -> Result<bool, BackupError> {
-        for number in SavedMap::list(&self.vault).await?.into_iter().rev() {
-            // One that is lost may have had it.
-            let map = unless_lost(SavedMap::read(&self.vault, number).await)?;
-            if map.is_none_or(|map| map.open_dataset(database, name).is_some()) {
-                return Ok(true);
+    /// Has [`latest`](Self::latest) pass over the points since the last that had this name went.
+    pub async fn end_with(&mut self, named: &Named) -> Result<Option<Found>, BackupError> {
+        let (mut listed, mut is_dropped, mut lost_map) =
+            (SavedMap::list(&self.vault).await?, false, None);
+        loop {
+            // A map that is lost is not listed, but its points name it.
+            let of_point = unless_lost(self.last_point().await)?.flatten().map(|point| point.map);
+            let Some(number) = of_point.max(listed.last().copied()) else { return Ok(None) };
+            match unless_lost(SavedMap::read(&self.vault, number).await)?.map(|it| named.id_in(&it))
+            {
+                Some(Some(id)) => return Ok(Some(Found { id, is_dropped, lost_map })),
+                Some(None) => is_dropped = true,
+                None => lost_map = Some(number),
             }
-            self.last = number.saturating_sub(1);
+            listed.pop_if(|last| *last == number);
+            self.last = number - 1;
         }
-        Ok(false)
     }
 
-    /// The number of the last point that has what is wanted, whether or not it can be restored.
-    pub async fn last_number(&self) -> Result<Option<u64>, BackupError> {
+    /// The last point that has what is wanted, whether or not it can be restored.
+    pub async fn last_point(&self) -> Result<Option<SavedPoint>, BackupError> {
         let Some(&batch) = self.batches.iter().rfind(|it| it.first <= self.last) else {
             return Ok(None);
         };
-        let numbers = self.points_of(batch).await?.into_iter().map(|point| point.number);
-        Ok(numbers.filter(|&number| number <= self.last).max())
+        Ok(self.points_of(batch).await?.into_iter().rfind(|point| point.number <= self.last))
     }
 
     /// It has the newest rights. It is an error if that is lost, and there is none before the first point.
@@ -237,7 +237,13 @@ impl PointIndex {
     pub async fn latest(&self) -> Result<Option<SavedPoint>, BackupError> {
         let Some(newest) = self.newest else { return Ok(None) };
         self.newest_map().await.transpose()?;
-        for &batch in self.batches.iter().rev().filter(|it| self.may_serve(it)) {
+        for (index, &batch) in self.batches.iter().enumerate().rev() {
+            if let Some(&next) = self.batches.get(index + 1).filter(|it| it.first <= self.last) {
+                self.check_none_is_lost_between(batch, next).await?;
+            }
+            if !self.may_serve(&batch) {
+                continue;
+            }
             let points = self.points_of(batch).await?.into_iter().rev();
             for point in points.filter(|point| point.number <= self.last) {
                 match self.parts(&point).await {
@@ -252,6 +258,20 @@ impl PointIndex {
             }
         }
         Ok(None)
+    }
+
+    /// Before format 9 no point names the one before it, and only the head and the printed point tell.
+    async fn check_none_is_lost_between(&self, one: Batch, next: Batch) -> Result<(), BackupError> {
+        let between = one.last + 1..next.first;
+        if between.is_empty() {
+            return Ok(());
+        }
+        let previous = next.read(&self.vault).await?[0].previous;
+        let known = self.head.batches.iter().map(|it| it.last).chain([previous, self.printed]);
+        match known.filter(|number| between.contains(number)).max() {
+            Some(number) => Err(BackupError::Incomplete(format!("point {number}"))),
+            None => Ok(()),
+        }
     }
 
     /// For a point that is incomplete for this reason. It fails if that is so by a loss.

@@ -36,6 +36,8 @@ pub struct SavedPoint {
     pub(super) map: u64,
     /// For each shard of the map. There is none if nothing is known of it.
     pub(super) cuts: BTreeMap<LogId, Option<Cut>>,
+    /// The number of the one that was stored before it, so that a loss shows. It is zero before format 9.
+    pub(super) previous: u64,
 }
 
 /// Names some consecutive points, whose labels grow.

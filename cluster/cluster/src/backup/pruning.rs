@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use stratum_layers::time::Bounds;
 use stratum_services::backup::{BackupError, Schedule, Vault, delete_all, prune};
-use stratum_stack::Mark;
+use stratum_stack::{Mark, WallTime};
 use stratum_types::LogId;
 
 use super::points::{Batch, Ends};
 use super::saved_map::SavedMap;
-use super::{Backups, legacy};
+use super::{Backups, legacy, unless_lost};
 
 const INTERVAL_MAX: Duration = Duration::from_secs(3600);
 /// So that it is done though no node is the taker for long.
@@ -32,7 +32,9 @@ impl Backups {
             host.sleep(std::mem::replace(&mut wait, interval)).await;
             self.until_taker(true).await;
             let Ok(now) = self.node.poll_members_clocks().await else { continue };
-            let pruning = prune_archive(vault.clone(), schedule.keep, now, erased.clone());
+            let Ok(live) = self.shards_with_rows().await else { continue };
+            let spared = erased.iter().copied().chain(live).collect();
+            let pruning = prune_archive(vault.clone(), schedule.keep, now, spared);
             match host.for_clients().run(pruning).await {
                 Ok(more) => erased.extend(more),
                 // A bucket may refuse deletes on purpose, and that harms no restore.
@@ -45,12 +47,12 @@ impl Backups {
     }
 }
 
-/// Returns the dropped shards that it has deleted all of, beyond those that are `erased` already.
+/// Returns the dropped shards that it has deleted all of. It does not look at those that are `spared`.
 async fn prune_archive(
     vault: Vault,
     keep: Duration,
     now: Bounds,
-    erased: BTreeSet<LogId>,
+    spared: BTreeSet<LogId>,
 ) -> Result<Vec<LogId>, BackupError> {
     vault.check().await?;
     let batches = Batch::list(&vault).await?;
@@ -58,10 +60,11 @@ async fn prune_archive(
     if expired > 0 {
         expired = expired.min(last_whole(&vault, &batches).await?.unwrap_or(0));
     }
-    // Moments are older than points, so they are kept until a point has expired.
     let Some(oldest) = batches.get(expired) else { return Ok(Vec::new()) };
     if legacy::has_moments(&vault).await? {
-        if expired == 0 {
+        // A recovery may have gone back to moments, so they can be younger than a point.
+        let is_young = |time: WallTime| now.earliest - time < keep && time - now.latest <= keep;
+        if expired == 0 || legacy::last_moment(&vault).await?.is_some_and(is_young) {
             return Ok(Vec::new());
         }
         legacy::delete_moments(&vault).await?;
@@ -79,11 +82,36 @@ async fn prune_archive(
         SavedMap::list(&vault).await?.into_iter().filter(|&number| number < points[0].map);
     delete_all(&vault, outdated.map(SavedMap::name).collect()).await?;
     prune(&vault, marks).await?;
-    let dropped = &SavedMap::read(&vault, points[0].map).await?.dropped_shards - &erased;
-    for shard in &dropped {
-        vault.delete_below(&shard.to_string(), usize::MAX).await?;
+    let dropped = &SavedMap::read(&vault, points[0].map).await?.dropped_shards - &spared;
+    erase_unless_revived(&vault, dropped).await
+}
+
+/// A recovery may undo a drop, so a shard goes only if no map that is left has it. Returns those that are gone.
+async fn erase_unless_revived(
+    vault: &Vault,
+    dropped: BTreeSet<LogId>,
+) -> Result<Vec<LogId>, BackupError> {
+    let (mut gone, mut doomed) = (Vec::new(), BTreeSet::new());
+    for shard in dropped {
+        match vault.has_any_below(&shard.to_string()).await? {
+            true => _ = doomed.insert(shard),
+            false => gone.push(shard),
+        }
     }
-    Ok(dropped.into_iter().collect())
+    for number in SavedMap::list(vault).await? {
+        if doomed.is_empty() {
+            break;
+        }
+        // One that is damaged restores nothing.
+        if let Some(map) = unless_lost(SavedMap::read(vault, number).await)? {
+            doomed.retain(|shard| !map.shards.contains_key(shard));
+        }
+    }
+    for shard in doomed {
+        vault.delete_below(&shard.to_string(), usize::MAX).await?;
+        gone.push(shard);
+    }
+    Ok(gone)
 }
 
 /// A label that is still to come was given by a wrong clock. Its point goes with the next that has expired.
@@ -112,8 +140,6 @@ async fn last_whole(vault: &Vault, batches: &[Batch]) -> Result<Option<usize>, B
 
 #[cfg(test)]
 mod tests {
-    use stratum_stack::WallTime;
-
     use super::*;
 
     fn expired(labels: &[u64], earliest: u64, latest: u64) -> usize {

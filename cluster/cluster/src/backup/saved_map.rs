@@ -43,7 +43,7 @@ pub(super) struct SavedMap {
     /// So a restored copy needs it too. It is false before format 8.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_tls: bool,
-    /// Only a point's map lists these. No later point needs their objects.
+    /// Only a point's map lists these. A later point has one only after a recovery.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub dropped_shards: BTreeSet<LogId>,
 }

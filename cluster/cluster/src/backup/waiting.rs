@@ -10,12 +10,14 @@ use stratum_stack::{Feature, WallTime};
 use stratum_types::LogId;
 
 use super::Backups;
+use super::named::Closing;
 use super::plan::{PLAN, PlanRecord};
 use super::point_index::PointIndex;
 use super::points::{Ends, PRINTED, SavedPoint};
 use super::saved_map::SavedMap;
 use super::taking::StorePoint;
-use crate::admin::unavailable;
+use crate::admin::{Task, unavailable};
+use crate::split::SplitStep;
 use crate::{AdminError, Node};
 
 /// For a point with long patience, and then for the archive.
@@ -139,9 +141,9 @@ impl Backups {
     }
 
     async fn wait_before_drop(&self, vault: &Vault, shard: LogId) {
-        let mut lack = "no restore point has been stored yet".to_owned();
+        let mut lack = "its shard does not answer".to_owned();
         let saving = async {
-            while let Err(why) = self.until_whole(vault, Some(shard), &mut lack).await {
+            while let Err(why) = self.close_and_save(vault, shard, &mut lack).await {
                 lack = why.to_string();
                 self.node.host().sleep(NEW_POINT_AFTER / 4).await;
             }
@@ -151,6 +153,20 @@ impl Backups {
                 "{shard} is dropped, though its last writes may not be in the backup: {lack}"
             );
         }
+    }
+
+    async fn close_and_save(
+        &self,
+        vault: &Vault,
+        shard: LogId,
+        lack: &mut String,
+    ) -> Result<(), AdminError> {
+        if !self.node.map().shards.get(&shard).is_some_and(|it| it.is_closing) {
+            return self.until_whole(vault, Some(shard), lack).await.map(drop);
+        }
+        self.node.delegate(shard, Task::Split(SplitStep::Close)).await?;
+        let point = self.until_whole(vault, Some(shard), lack).await?;
+        Ok(Closing::write(vault, shard, &point).await?)
     }
 }
 
@@ -175,20 +191,28 @@ impl Node {
     }
 
     /// As far as this node has heard.
-    fn takes_points(&self) -> bool {
+    pub(crate) fn takes_points(&self) -> bool {
         let record = PlanRecord::decode(&self.meta().watch(PLAN).borrow());
         self.format().has(Feature::RestorePoints)
             && record.is_ok_and(|it| it.is_some_and(|it| it.plan.is_some()))
     }
 
-    /// So that a backup has a table as it was just before its drop. The point is stored at once, since no later one has the table.
+    /// So that the cluster can be restored to just before a table's drop, and the table is in some point
+    /// however briefly it lived. Its own restore goes on from there to the drop.
     pub(crate) async fn take_point_before_drop(&self) {
-        if let Some(taker) = self.meta().leader()
-            && self.takes_points()
-        {
-            let _otherwise_an_earlier_point_must_do =
-                self.peers().call(taker, &StorePoint { is_for_drop: true }, TABLE_DROP_WAIT).await;
-        }
+        let asking = async {
+            while self.takes_points() {
+                // A new leader of the MetaStore takes a moment to become the taker.
+                if let Some(taker) = self.meta().leader() {
+                    let request = StorePoint { is_for_drop: true };
+                    if self.peers().call(taker, &request, TABLE_DROP_WAIT).await.is_ok() {
+                        break;
+                    }
+                }
+                self.host().sleep(FIRST_PAUSE).await;
+            }
+        };
+        let _otherwise_an_earlier_point_does = self.host().timeout(TABLE_DROP_WAIT, asking).await;
     }
 
     /// The same for an instance. Nothing ships its log afterwards, so this also waits for that.

@@ -1,18 +1,26 @@
 //! Dropping an instance. One write to its shard's record decides that, and each node then deletes
 //! what it holds of the shard, whenever it hears.
+//!
+//! While a backup runs, that write only marks the shard as closing. It is then closed to writes and saved,
+//! and a second write has it deleted. If the command is cut short, the MetaStore's leader does the rest.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join};
+use stratum_log::MetaStore;
+use stratum_stack::Feature;
 use stratum_types::LogId;
 
 use super::{InstanceChange, InstanceStatus};
-use crate::map::{Key, ShardRecord, Stage};
+use crate::admin::unavailable;
+use crate::map::{Key, Map, ShardRecord, Stage};
 use crate::{AdminError, Instance, Node};
 
 /// A store cannot be deleted until its last reader has let go.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// Longer than a drop waits for the backup.
+const TAKEOVER_PAUSE: Duration = Duration::from_secs(15);
 
 impl Node {
     /// Drops a named instance for good, with every grant on it. If `shard` is given, a namesake that
@@ -38,20 +46,61 @@ impl Node {
             return self.confirm_last_drop(name).await.unwrap_or_else(|| Err(unknown()));
         };
         let shard = instance.shard;
-        let drop = |record: Option<ShardRecord>| {
+        let close = |record: Option<ShardRecord>| {
             let record = record.ok_or_else(unknown)?;
             record.check_not_recovering(shard)?;
-            Ok(ShardRecord { stage: Stage::Dropped, ..record })
+            Ok(ShardRecord { is_closing: true, ..record })
         };
-        drop(self.map().shards.get(&shard).cloned())?;
-        self.save_before_drop(shard).await;
-        // The grants go first, since nothing is left to repeat once the instance has gone.
-        self.revoke_grants_on(&instance.qualified_name).await?;
-        self.amend(Key::Shard(shard), |_, record| drop(record)).await?;
+        close(self.map().shards.get(&shard).cloned())?;
+        let has_clients = self.map().shards.get(&shard).is_some_and(ShardRecord::holds_rows);
+        if has_clients
+            && self.takes_points()
+            && self.format().has(Feature::InstancesCloseBeforeDrops)
+        {
+            self.amend(Key::Shard(shard), |_, record| close(record)).await?;
+        }
+        self.finish_drop(shard, &instance.qualified_name).await?;
         Ok(InstanceChange {
             instance,
             unconfirmed: self.confirm_stage(shard, Stage::Dropped).await,
         })
+    }
+
+    async fn finish_drop(&self, shard: LogId, qualified_name: &str) -> Result<(), AdminError> {
+        self.save_before_drop(shard).await;
+        // The grants go first, since nothing is left to repeat once the instance has gone. If it has gone
+        // already, they may be a namesake's.
+        if self.read_shard(shard).await.map_err(unavailable)?.is_some() {
+            self.revoke_grants_on(qualified_name).await?;
+        }
+        let drop = |_: &Map, record: Option<ShardRecord>| {
+            let record = record.ok_or_else(|| unavailable(format!("the map has lost {shard}")))?;
+            record.check_not_recovering(shard)?;
+            Ok(ShardRecord { stage: Stage::Dropped, ..record })
+        };
+        self.amend(Key::Shard(shard), drop).await
+    }
+
+    pub(crate) async fn keep_finishing_drops(&self) {
+        let closing = |map: &Map| {
+            let closing = map.instances().filter(|(shard, ..)| map.shards[shard].is_closing);
+            Vec::from_iter(closing.map(|(shard, it, _)| (shard, it.qualified_name())))
+        };
+        loop {
+            self.until_map(|map| !closing(map).is_empty()).await;
+            let earlier = closing(&self.map());
+            self.host().sleep(TAKEOVER_PAUSE).await;
+            for drop in earlier {
+                let (shard, name) = &drop;
+                if self.meta().leader() == Some(self.id())
+                    && self.refresh_whole_map().await.is_ok()
+                    && closing(&self.map()).contains(&drop)
+                    && let Err(why) = self.finish_drop(*shard, name).await
+                {
+                    tracing::warn!("the drop of {name} is unfinished: {why}");
+                }
+            }
+        }
     }
 
     /// A drop that is given again says that the instance has gone only once every node has heard.

@@ -40,7 +40,7 @@ impl Node {
             (map.token_floor, map.dropped_instances().any(|(_, it)| map.are_rivals(instance, &it)))
         };
         match (self.format().has(Feature::RevisionsOutliveDrops), has_forerunner) {
-            (true, true) => self.raise_token_floor_for_instance(last, 0).await,
+            (true, true) => self.raise_token_floor_routinely(last, 0).await,
             (true, false) => Ok(last),
             (false, true) => Err(AdminError::Invalid(
                 "a dropped instance had that name or port, and its revisions would be given out again; \

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use stratum_stack::Dataset;
+use stratum_stack::{Dataset, DatasetId};
 
 /// About 100 KB of JSON, or 150 tables of four ranges.
 const WEIGHT_MAX: usize = 1200;
@@ -47,6 +47,12 @@ impl Dropped {
         Some(self)
     }
 
+    /// The last of this name that clients could use, if that is still listed.
+    pub fn last_finished(&self, database: &str, name: &str) -> Option<DatasetId> {
+        let named = self.latest.iter().filter(|it| it.database == database && it.name == name);
+        named.filter(|it| it.dataset.operation().is_none()).map(|it| it.dataset.id).max()
+    }
+
     /// Those that `earlier` does not count, unless some of them are no longer listed.
     pub fn since(&self, earlier: &Self) -> Option<impl Iterator<Item = &DroppedDataset>> {
         let new = self.count.checked_sub(earlier.count)?;
@@ -60,7 +66,6 @@ fn is_zero(number: &u64) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use stratum_stack::DatasetId;
     use stratum_types::LogId;
 
     use super::*;

@@ -158,6 +158,9 @@ pub(crate) struct ShardRecord {
     /// Of an instance that began empty above it. Each replica makes that first store for itself.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_floor: Option<TokenFloor>,
+    /// Its instance is dropped as soon as its last writes are in the backup. From format 9 on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_closing: bool,
 }
 
 impl ShardRecord {
@@ -181,6 +184,7 @@ impl ShardRecord {
             chosen_era: None,
             stage: Stage::Open,
             first_floor: None,
+            is_closing: false,
         }
     }
 

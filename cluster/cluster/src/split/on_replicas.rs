@@ -24,6 +24,8 @@ pub(crate) enum SplitStep {
     Release(LogId),
     /// To a child shard whose split is over, before a dataset is made on it.
     Admit(DatasetId),
+    /// For an instance that is to be dropped. From format 9 on.
+    Close,
 }
 
 impl Node {
@@ -59,6 +61,7 @@ impl Node {
             SplitStep::Admit(dataset) => {
                 self.soon(layer.admit(dataset)).await?.map_err(unavailable)
             }
+            SplitStep::Close => self.soon(layer.close()).await?.map_err(unavailable),
             SplitStep::Release(child) => {
                 self.soon(layer.release(child)).await?.map_err(unavailable)
             }

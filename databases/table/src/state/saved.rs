@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{DatasetId, Direction, Fault, Read, View};
+use stratum_stack::{DatasetId, Direction, Fault, Read, View, WallTime};
 
 use super::keys::{self, Address, Hashes, PREFIX_BYTES};
 use super::{Change, Columns, Mutation, StoredRow};
@@ -42,11 +42,14 @@ impl SavedRow {
         self.partition.len() + self.sort.len() + self.columns.bytes()
     }
 
-    /// With its partition. A row whose time is up expires at once.
-    pub(crate) fn to_put(&self) -> (Bytes, Mutation) {
+    /// With its partition. The shard's time may be ahead, so a row also brings what it has left by `now`.
+    pub(crate) fn to_put(&self, now: WallTime) -> (Bytes, Mutation) {
         let columns = self.columns.clone();
         let change = Some(match self.expires_at_ms {
-            Some(expires_at_ms) => Change::PutUntil { columns, expires_at_ms, ttl_ms: 0 },
+            Some(expires_at_ms) => {
+                let ttl_ms = expires_at_ms.saturating_sub(now.0);
+                Change::PutUntil { columns, expires_at_ms, ttl_ms }
+            }
             None => Change::Put(columns),
         });
         (self.partition.clone(), Mutation { sort: self.sort.clone(), if_version: None, change })

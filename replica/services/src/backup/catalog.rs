@@ -1,6 +1,6 @@
 //! What a vault has of one shard, going by the names of its objects.
 
-use stratum_stack::Mark;
+use stratum_stack::{Mark, Position};
 use stratum_types::LogId;
 
 use super::objects::{Base, Point, Shipment};
@@ -62,9 +62,9 @@ impl Catalog {
         has_goal.then_some(run)
     }
 
-    /// The latest base from which the log is there up to `goal`, with that log.
-    pub fn base_for(&self, goal: Mark) -> Option<(Base, Run)> {
-        let mut bases = self.bases.iter().rev().filter(|it| it.point.position() <= goal.position);
+    /// The latest base that is not past `first`, and from which the log is there up to `goal`, with that log.
+    pub fn base_for(&self, first: Position, goal: Mark) -> Option<(Base, Run)> {
+        let mut bases = self.bases.iter().rev().filter(|it| it.point.position() <= first);
         bases.find_map(|&base| Some((base, self.run_to(base.point, goal)?)))
     }
 

@@ -46,13 +46,23 @@ impl Catalogs {
 
     /// It fails as incomplete if the log is not there up to `goal`, or has nothing to start from.
     pub async fn recipe(&self, shard: LogId, goal: Mark) -> Result<Recipe, BackupError> {
+        self.recipe_through(shard, goal.position, goal).await
+    }
+
+    /// The same, for a replay that applies every entry from `first` on.
+    pub async fn recipe_through(
+        &self,
+        shard: LogId,
+        first: Position,
+        goal: Mark,
+    ) -> Result<Recipe, BackupError> {
         let (listed, limit) = (self.of(shard).await?, Limit::Position(goal.position));
-        if let Some((base, run)) = listed.catalog.base_for(goal) {
+        if let Some((base, run)) = listed.catalog.base_for(first.min(goal.position), goal) {
             return Ok(Recipe { shard, start: Start::Base(base), run, limit, is_behind: false });
         }
         let from = |origin: Origin| Some((origin, listed.catalog.run_to(origin.point(), goal)?));
         let Some((origin, run)) = listed.origin.clone()?.and_then(from) else {
-            return Err(BackupError::Incomplete(listed.lack(goal.position)));
+            return Err(BackupError::Incomplete(listed.lack(first.min(goal.position))));
         };
         let start = match origin.fork {
             None => Start::Empty,
@@ -150,7 +160,7 @@ async fn sound_base_for(
     catalog: &Catalog,
     goal: Mark,
 ) -> Result<Option<Base>, BackupError> {
-    let Some((base, _)) = catalog.base_for(goal) else { return Ok(None) };
+    let Some((base, _)) = catalog.base_for(goal.position, goal) else { return Ok(None) };
     let is_sound = super::vault::is_there(base.check_parts(vault, catalog.shard).await)?;
     Ok(is_sound.then_some(base))
 }

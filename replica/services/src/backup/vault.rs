@@ -164,6 +164,10 @@ impl Vault {
         Self::name(folder, &[numbers, ending].concat())
     }
 
+    pub async fn has_any_below(&self, folder: &str) -> Result<bool, BackupError> {
+        Ok(!self.archive.list(folder).await.map_err(BackupError::Unavailable)?.is_empty())
+    }
+
     /// Deletes up to `count_max` of the objects below a folder. Returns whether that was all of them.
     pub async fn delete_below(&self, folder: &str, count_max: usize) -> Result<bool, BackupError> {
         let names = self.archive.list(folder).await.map_err(BackupError::Unavailable)?;

@@ -22,6 +22,9 @@ pub struct Rebuild<'a> {
     start: Mark,
     /// What the layers have loaded, and how many bytes of entries ago.
     loaded: Option<(View, usize)>,
+    /// No entry is replayed after the one that drops this.
+    last_dataset: Option<DatasetId>,
+    has_stopped: bool,
     _alone: MutexGuard<'a, ()>,
 }
 
@@ -51,7 +54,14 @@ impl Replica {
         let store = self.shared.store.clone();
         store.enable_row_checksums();
         self.shared.peers.host().unblock(move || store.clear()).await?;
-        Ok(Rebuild { replica: self, start, loaded: None, _alone })
+        Ok(Rebuild {
+            replica: self,
+            start,
+            loaded: None,
+            last_dataset: None,
+            has_stopped: false,
+            _alone,
+        })
     }
 
     /// What this shard has of each of the `datasets` of the database with this name, as of now.
@@ -82,6 +92,7 @@ impl Replica {
         mut view: View,
         entries: &[Bytes],
         until: WallTime,
+        last_dataset: Option<DatasetId>,
     ) -> Result<Option<View>, Fault> {
         for entry in entries {
             let mut txn = LayerTxn::new(view, self.levels.iter().map(|level| level.name));
@@ -91,6 +102,9 @@ impl Replica {
             }
             txn.end_entry()?;
             view = self.store_batch(&mut txn)?;
+            if last_dataset.is_some_and(|it| view.ownership().has_dropped(it)) {
+                return Ok(None);
+            }
         }
         Ok(Some(view))
     }
@@ -116,14 +130,23 @@ impl Rebuild<'_> {
         .await
     }
 
+    /// Has the replay stop after the entry that drops `dataset`. That may have writes to it too, and only
+    /// later entries sweep its rows out.
+    pub fn stop_at_drop_of(&mut self, dataset: DatasetId) {
+        self.last_dataset = Some(dataset);
+    }
+
     /// Applies those of `entries` that the store lacks; the first of them was at `from`. Returns
-    /// false at an entry from after `until`, which leaves no trace, and after which none may come.
+    /// false once it has stopped: at a drop, or at an entry from after `until`, which leaves no trace.
     pub async fn replay(
         &mut self,
         from: Position,
         entries: Vec<Bytes>,
         until: WallTime,
     ) -> Result<bool, Fault> {
+        if self.has_stopped {
+            return Ok(false);
+        }
         let (view, earlier) = match self.loaded.take() {
             Some((view, bytes)) if bytes < RELOAD_EVERY_BYTES => (view, bytes),
             _ => (self.unblock(Replica::reload).await?, 0),
@@ -134,11 +157,17 @@ impl Rebuild<'_> {
                 "the entries from {from} do not follow on from {at}"
             )));
         }
-        let replaying =
-            move |replica: &Replica| replica.replay(view, &entries[(at - from) as usize..], until);
+        let last_dataset = self.last_dataset;
+        if last_dataset.is_some_and(|it| view.ownership().has_dropped(it)) {
+            return Err(Fault::Fatal(format!("the rows at {at} are from after the drop")));
+        }
+        let replaying = move |replica: &Replica| {
+            replica.replay(view, &entries[(at - from) as usize..], until, last_dataset)
+        };
         let replayed = self.replica.isolate(replaying).await?;
         self.loaded = replayed.map(|view| (view, earlier + bytes));
-        Ok(self.loaded.is_some())
+        self.has_stopped = self.loaded.is_none();
+        Ok(!self.has_stopped)
     }
 
     /// Turns the store, which must stand at the fork of `child`, into that shard's. Its log begins at `start`.

@@ -137,6 +137,7 @@ impl Replica {
         let floor = TokenFloor { value: floor.value.max(start.position.0), ..floor };
         let floor = floor.max(txn.get_value(TOKEN_FLOOR)?.unwrap_or_default());
         txn.put_value(TOKEN_FLOOR, &floor);
+        txn.set_closed(false);
         // The entries that admitted them may be among those that are lost.
         datasets.values().flatten().for_each(|&dataset| txn.admit(dataset));
         for level in self.levels.iter() {

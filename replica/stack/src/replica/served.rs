@@ -83,6 +83,10 @@ impl<'a, D: Database> Encoded<'a, D> {
             let why = "this shard no longer has this, after a split or a drop; send it again";
             return Ok(Err(FailureKind::Moved.because(why)));
         }
+        if has_proposer && txn.ownership().is_closed {
+            let why = "this instance is being dropped, and takes no more writes";
+            return Ok(Err(FailureKind::Unavailable.because(why)));
+        }
         if let Some(Err(rejection)) = review.map(Review::admit) {
             return Ok(Err(rejection));
         }

@@ -86,7 +86,7 @@ impl Args {
             Command::Wait { timeout } => println!("{}", shown(wait(&admin()?, timeout)?)),
             Command::List { place, points: false } => print!("{}", place::windows(&place.read()?)?),
             Command::List { place, points: true } => print_points(&place)?,
-            Command::Verify(moment) => _ = moment.verify(None, true)?,
+            Command::Verify(moment) => _ = moment.verify(true)?,
         }
         Ok(())
     }

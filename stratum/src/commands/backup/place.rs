@@ -1,16 +1,22 @@
 //! How a command names a backup, and a point in it.
 
 use std::io::{IsTerminal, Write, stderr, stdin, stdout};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, anyhow, ensure};
 use humantime_serde::re::humantime::{format_rfc3339_millis, parse_rfc3339_weak};
-use stratum_cluster::backup::{Contents, Destination, Restorable, Wanted};
+use stratum_cluster::backup::{Contents, Destination, Fate, Named, Restorable, Waited, Wanted};
+use stratum_services::backup::BackupError;
 use stratum_stack::WallTime;
 
+use crate::admin_client::AdminClient;
 use crate::commands::{confirm, listed, runtime};
 use crate::node::archive;
 use crate::node::typed::parse_path;
+
+/// For the last writes of what is to be restored, which may still be on their way.
+const SHIPPING_WAIT: Duration = Duration::from_secs(10);
+const CHECK_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Place {
@@ -46,7 +52,7 @@ pub struct Moment {
 
 #[derive(clap::Args)]
 pub struct Consent {
-    /// Do not ask before taking a point that is earlier than --at
+    /// Do not ask before taking a point that is earlier than --at, or may lack writes from before a drop
     #[arg(long)]
     pub yes: bool,
 }
@@ -71,40 +77,85 @@ impl Place {
 }
 
 impl Moment {
-    /// Fails unless all that it takes to restore this is there, and sound: the whole cluster, or one
-    /// `instance`.
-    pub fn verify(&self, instance: Option<&str>, has_consent: bool) -> anyhow::Result<Restorable> {
-        let (runtime, mut contents) = (runtime()?, self.read()?);
-        if let Some(name) = instance {
-            contents = runtime.block_on(contents.of_instance(name))?;
-        }
-        let chosen = self.choose(&contents, has_consent, &mut stdout())?;
-        runtime.block_on(chosen.verify())?;
-        let point = chosen.point.map(|number| format!(", in point {number}")).unwrap_or_default();
-        println!(
-            "The backup is sound for {}: {} shards{point}.",
-            shown(chosen.time),
-            chosen.shard_count()
-        );
-        Ok(chosen)
+    /// Fails unless all that it takes to restore the whole cluster is there, and sound.
+    pub fn verify(&self, has_consent: bool) -> anyhow::Result<Restorable> {
+        verified(self.choose(&self.read()?, has_consent, &mut stdout())?)
     }
 
-    pub fn is_latest(&self) -> bool {
-        self.at.is_none() && self.point.is_none()
-    }
-
-    pub fn read(&self) -> anyhow::Result<Contents> {
+    fn read(&self) -> anyhow::Result<Contents> {
         Ok(self.place.read()?.allowing_behind(self.allow_behind))
     }
 
+    /// For a restore of one table or instance into `cluster`. Unless a point is named, it takes the last
+    /// state. If that may lack writes, it waits a while for the backup, and then asks.
+    pub fn choose_named(
+        &self,
+        named: &Named,
+        cluster: &AdminClient,
+        has_consent: bool,
+        notes: &mut impl Write,
+    ) -> anyhow::Result<Restorable> {
+        let runtime = runtime()?;
+        let read = || anyhow::Ok(runtime.block_on(self.read()?.of(named))?);
+        let mut contents = read()?;
+        if self.at.is_some() || self.point.is_some() {
+            return self.choose(&contents, has_consent, notes);
+        }
+        let fate: Option<Fate> = cluster.post("/v1/backup/fate", &(contents.id(), named))?;
+        // The latest whole point of an instance that lives on is all that was asked for.
+        let wanted = match named {
+            Named::Dataset { .. } => runtime.block_on(contents.last_point())?,
+            Named::Instance(_) => None,
+        };
+        let last = |contents: &Contents| {
+            let mut chosen = runtime.block_on(contents.last(fate))?;
+            if let Some(last) = wanted.filter(|_| chosen.point < wanted) {
+                let why = format!("point {last} is the last that has it, and is not whole");
+                chosen.shortfall.get_or_insert(why);
+            }
+            Ok(chosen)
+        };
+        let is_whole =
+            |it: &Result<Restorable, _>| it.as_ref().is_ok_and(|it| it.shortfall.is_none());
+        let (deadline, mut chosen) = (Instant::now() + SHIPPING_WAIT, last(&contents));
+        if fate.is_some() && !is_whole(&chosen) {
+            let path = format!("/v1/backup/wait?timeout_ms={}", SHIPPING_WAIT.as_millis());
+            let _the_archive_will_show = cluster.post::<Waited>(&path, &());
+        }
+        while !is_whole(&chosen) {
+            let is_last_look = Instant::now() >= deadline;
+            contents = read()?;
+            chosen = last(&contents);
+            if is_last_look {
+                break;
+            }
+            std::thread::sleep(CHECK_PAUSE);
+        }
+        let chosen = chosen.map_err(|why| refusal(why, &contents))?;
+        note_behind(&chosen, notes)?;
+        if let Some(why) = &chosen.shortfall {
+            let doubt = format!(
+                "the backup has it as of {}, but may lack later writes: {why}",
+                shown(chosen.time)
+            );
+            ensure!(
+                has_consent || can_ask(),
+                "{doubt}. Pass --yes to take it, or see `stratum backup status` and try again"
+            );
+            writeln!(notes, "Note: {doubt}.")?;
+            ensure!(has_consent || confirm("Take it?")?, "nothing was restored");
+        }
+        Ok(chosen)
+    }
+
     /// Without consent to an earlier point than `--at`, it asks for that. What the point lacks goes to `notes`.
-    pub fn choose(
+    fn choose(
         &self,
         contents: &Contents,
         has_consent: bool,
         notes: &mut impl Write,
     ) -> anyhow::Result<Restorable> {
-        let refusal = |why| anyhow!("{why}.\n{}", windows(contents).unwrap_or_default().trim_end());
+        let refusal = |why| refusal(why, contents);
         let wanted =
             self.at.map(Wanted::At).or(self.point.map(Wanted::Point)).unwrap_or(Wanted::Latest);
         let chosen = runtime()?.block_on(contents.choose(wanted));
@@ -116,13 +167,7 @@ impl Moment {
             contents.check_unambiguous(time, now).map_err(refusal)?;
         }
         let chosen = chosen.map_err(refusal)?;
-        if !chosen.behind.is_empty() {
-            writeln!(
-                notes,
-                "These shards may lack their latest writes: {}.",
-                listed(&chosen.behind)
-            )?;
-        }
+        note_behind(&chosen, notes)?;
         if let Some((at, point)) = self.at.filter(|_| chosen.is_earlier).zip(chosen.point) {
             let earlier = format!(
                 "point {point}, of {}, is {:.3} s earlier than {}, and lacks what was written in between",
@@ -130,9 +175,8 @@ impl Moment {
                 (at - chosen.time).as_secs_f64(),
                 shown(at)
             );
-            let can_ask = stdin().is_terminal() && stderr().is_terminal();
             ensure!(
-                has_consent || can_ask,
+                has_consent || can_ask(),
                 "the nearest restore {earlier}; pass --yes or --point {point} to take it"
             );
             writeln!(notes, "The nearest restore {earlier}.")?;
@@ -140,6 +184,30 @@ impl Moment {
         }
         Ok(chosen)
     }
+}
+
+/// Reads all that it needs.
+pub fn verified(chosen: Restorable) -> anyhow::Result<Restorable> {
+    runtime()?.block_on(chosen.verify())?;
+    let point = chosen.point.map(|number| format!(", in point {number}")).unwrap_or_default();
+    let (time, shards) = (shown(chosen.time), chosen.shard_count());
+    println!("The backup is sound for {time}: {shards} shards{point}.");
+    Ok(chosen)
+}
+
+fn refusal(why: BackupError, contents: &Contents) -> anyhow::Error {
+    anyhow!("{why}.\n{}", windows(contents).unwrap_or_default().trim_end())
+}
+
+fn note_behind(chosen: &Restorable, notes: &mut impl Write) -> std::io::Result<()> {
+    if chosen.behind.is_empty() {
+        return Ok(());
+    }
+    writeln!(notes, "These shards may lack their latest writes: {}.", listed(&chosen.behind))
+}
+
+fn can_ask() -> bool {
+    stdin().is_terminal() && stderr().is_terminal()
 }
 
 pub fn windows(contents: &Contents) -> anyhow::Result<String> {

@@ -37,7 +37,7 @@ impl Args {
     pub fn run(self) -> anyhow::Result<()> {
         let (source, allow_behind) = (self.moment.place.destination()?, self.moment.allow_behind);
         let (chosen, has_certs) =
-            (self.moment.verify(None, self.consent.yes)?, self.identity.certs.is_some());
+            (self.moment.verify(self.consent.yes)?, self.identity.certs.is_some());
         // A backup from before format 8 does not tell, but the operator's certificates do.
         let needs_tls = (chosen.has_had_tls() || has_certs) && !self.insecure;
         let Restorable { time, point, .. } = chosen;

@@ -123,7 +123,8 @@ impl Args {
     ) -> anyhow::Result<()> {
         let restored = restore.run(&self.target, extension)?;
         let rows = restored.rows.map(|rows| format!(", with {rows} rows")).unwrap_or_default();
-        let text = format!("table {} was restored to {}{rows}", restored.table, restored.at);
+        let until = if restored.is_at_drop { "its drop, after " } else { "" };
+        let text = format!("table {} was restored to {until}{}{rows}", restored.table, restored.at);
         self.print(json!(restored), text)
     }
 

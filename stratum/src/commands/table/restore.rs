@@ -3,21 +3,21 @@
 //! It replays the table's shards from the backup on this machine, one at a time, and loads their rows into
 //! a new table. That stays closed until it has all of them, and has built its indexes.
 
-use std::collections::BTreeSet;
 use std::io::stderr;
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use stratum_cluster::backup::{Contents, Restorable, Wanted};
+use stratum_cluster::backup::{Named, Restorable, Source};
 use stratum_stack::{Database, Dataset, DatasetId};
 use stratum_table::{SavedRow, Table};
 use stratum_types::wire;
 
 use crate::Extension;
+use crate::admin_client::AdminClient;
 use crate::cluster_file::Target;
 use crate::commands::backup::place::{Consent, Moment, shown};
 use crate::commands::retrying::Retrying;
@@ -27,7 +27,6 @@ use crate::node::table_restores::{Beginning, Vacancy};
 
 const BATCH_BYTES: usize = 1 << 20;
 const BATCH_ROWS_MAX: usize = 4096;
-const SHIPPING_WAIT: Duration = Duration::from_secs(10);
 const CHECK_PAUSE: Duration = Duration::from_millis(200);
 const ADVICE: &str = "run this again, or drop the unfinished table";
 
@@ -60,6 +59,8 @@ pub struct Restored<'a> {
     pub table: &'a str,
     pub at: String,
     pub point: u64,
+    /// It has what was written after that point too, up to its drop.
+    pub is_at_drop: bool,
     /// There is no count if an earlier run loaded them.
     pub rows: Option<u64>,
 }
@@ -78,7 +79,9 @@ impl Restore {
             )
         })?;
         let settings = saved.settings::<Table>()?;
-        let what = format!("a restore of {:?} as of {at}, point {number}", self.table);
+        let is_at_drop = point.dropped.is_some();
+        let until = if is_at_drop { "its drop, after " } else { "" };
+        let what = format!("a restore of {:?} as of {until}{at}, point {number}", self.table);
 
         let (table, rows) = match cluster.check()?.unfinished {
             Some(earlier) if earlier.is_loaded && earlier.what == what => (earlier.table, None),
@@ -86,7 +89,7 @@ impl Restore {
                 let folder =
                     temporary::private_folder("stratum-restore-").context("cannot use TMPDIR")?;
                 temporary::remove_when_interrupted(folder.path(), ADVICE)?;
-                let table = cluster.begin(self.shards.unwrap_or(0), what)?;
+                let table = cluster.begin(self.shards.unwrap_or(0), what, point.source())?;
                 let copying = cluster.copy(table, (&point, saved), folder.path(), extension);
                 (table, Some(copying.map_err(|why| cluster.give_up(table, why))?))
             }
@@ -98,15 +101,16 @@ impl Restore {
             std::thread::sleep(CHECK_PAUSE);
         }
         spinner.finish_and_clear();
-        Ok(Restored { table: name, at, point: number, rows })
+        for obstacle in cluster.call::<Vec<String>>("obstacles", &name)? {
+            eprintln!("Note: {obstacle}.");
+        }
+        Ok(Restored { table: name, at, point: number, is_at_drop, rows })
     }
 
     fn choose_point(&self, target: &Target) -> anyhow::Result<(Restorable, u64)> {
-        let contents = self.read_backup()?;
-        let point = match self.moment.is_latest() {
-            true => self.last_point(contents)?,
-            false => self.moment.choose(&contents, self.consent.yes, &mut stderr())?,
-        };
+        let named = Named::Dataset { database: Table::NAME.into(), name: self.table.clone() };
+        let cluster = AdminClient::of(target)?;
+        let point = self.moment.choose_named(&named, &cluster, self.consent.yes, &mut stderr())?;
         let number = point.point.context(
             "the backup took no restore points then, since that was before format 8; use `stratum \
              restore --dir` for a copy of the whole cluster",
@@ -117,37 +121,6 @@ impl Restore {
              read the copy; restore it into a cluster with TLS, or give --insecure"
         );
         Ok((point, number))
-    }
-
-    fn read_backup(&self) -> anyhow::Result<Contents> {
-        Ok(runtime()?.block_on(self.moment.read()?.of_dataset(Table::NAME, &self.table))?)
-    }
-
-    /// After a drop, only the last point that has the table has all of its writes. Its logs may still be on their way.
-    fn last_point(&self, mut contents: Contents) -> anyhow::Result<Restorable> {
-        let (runtime, began) = (runtime()?, Instant::now());
-        let last = runtime.block_on(contents.last_point())?;
-        let is_shipped = |contents: &Contents| {
-            runtime.block_on(contents.choose(Wanted::Latest)).is_ok_and(|it| it.point >= last)
-        };
-        while !is_shipped(&contents) && began.elapsed() < SHIPPING_WAIT {
-            std::thread::sleep(CHECK_PAUSE);
-            contents = self.read_backup()?;
-        }
-        let point = self.moment.choose(&contents, false, &mut stderr())?;
-        if let Some(last) = last.filter(|_| point.point < last) {
-            let why = format!(
-                "point {last} is the last that has {:?}, and is not whole. The one of {} is, but may lack later writes",
-                self.table,
-                shown(point.time)
-            );
-            ensure!(
-                self.consent.yes,
-                "{why}. Pass --yes to take it, or see `stratum backup status` and try again"
-            );
-            eprintln!("Note: {why}.");
-        }
-        Ok(point)
     }
 }
 
@@ -164,7 +137,7 @@ impl Cluster<'_> {
     }
 
     /// It supersedes an unfinished restore to this name.
-    fn begin(&mut self, shards: u32, what: String) -> anyhow::Result<DatasetId> {
+    fn begin(&mut self, shards: u32, what: String, source: Source) -> anyhow::Result<DatasetId> {
         let revision = loop {
             match self.check()? {
                 Vacancy { unfinished: Some(earlier), .. } => self.abandon(earlier.table)?,
@@ -172,7 +145,8 @@ impl Cluster<'_> {
             }
         };
         let (name, operation) = (self.name.into(), rand::random());
-        let beginning = self.call("begin", &Beginning { name, revision, shards, operation, what });
+        let beginning = Beginning { name, revision, shards, operation, what, source: Some(source) };
+        let beginning = self.call("begin", &beginning);
         beginning.with_context(|| format!("cannot make the table {:?}", self.name))
     }
 
@@ -184,33 +158,29 @@ impl Cluster<'_> {
         folder: &Path,
         extension: &impl Extension,
     ) -> anyhow::Result<u64> {
-        let (runtime, shards) =
-            (runtime()?, BTreeSet::from_iter(saved.ranges.iter().map(|it| it.shard)));
+        let runtime = runtime()?;
         let replicas = runtime.block_on(OfflineReplicas::in_folder(folder, extension))?;
-        let (mut export, bar) = (point.export(saved, replicas), progress_bar(shards.len()));
+        let mut export = point.export(saved, replicas);
+        let bar = progress_bar(export.shards_left());
         let (mut batch, mut bytes, mut count) = (Vec::new(), 0, 0);
-        for shard in shards {
-            let replica = runtime.block_on(export.shard(shard));
-            let replica = replica.with_context(|| format!("cannot replay {shard} under TMPDIR"))?;
+        while let Some((replica, ranges)) =
+            runtime.block_on(export.next_shard()).context("cannot replay a shard under TMPDIR")?
+        {
             let view = replica.as_ref().view_of(Table::NAME)?;
-            for range in saved.ranges.iter().filter(|range| range.shard == shard) {
-                SavedRow::read_all(
-                    &view,
-                    saved.id,
-                    &(range.first_hash..=range.last_hash),
-                    |row| {
-                        (bytes, count) = (bytes + row.bytes(), count + 1);
-                        batch.push(row);
-                        if bytes >= BATCH_BYTES || batch.len() == BATCH_ROWS_MAX {
-                            self.call::<()>("load", &(table, std::mem::take(&mut batch)))?;
-                            bar.set_message(format!("{count} rows"));
-                            bytes = 0;
-                        }
-                        anyhow::Ok(())
-                    },
-                )?;
+            for hashes in ranges {
+                SavedRow::read_all(&view, saved.id, &hashes, |row| {
+                    (bytes, count) = (bytes + row.bytes(), count + 1);
+                    batch.push(row);
+                    if bytes >= BATCH_BYTES || batch.len() == BATCH_ROWS_MAX {
+                        self.call::<()>("load", &(table, std::mem::take(&mut batch)))?;
+                        bar.set_message(format!("{count} rows"));
+                        bytes = 0;
+                    }
+                    anyhow::Ok(())
+                })?;
             }
             bar.inc(1);
+            bar.set_length(bar.position() + export.shards_left() as u64);
         }
         self.call::<()>("load", &(table, batch)).map(|()| count)
     }

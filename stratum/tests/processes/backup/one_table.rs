@@ -164,7 +164,7 @@ fn a_restore_that_is_cut_short_serves_nobody_and_cannot_touch_its_successor() {
     wait(&site.cluster);
     let vacancy: Vacancy = serde_json::from_value(site.step("check", &"old").unwrap()).unwrap();
     let (name, revision, what) = ("old".into(), vacancy.revision, "a restore that stopped".into());
-    let beginning = Beginning { name, revision, shards: 0, operation: 1, what };
+    let beginning = Beginning { name, revision, shards: 0, operation: 1, what, source: None };
     let id = site.step("begin", &beginning).unwrap();
     assert_eq!(site.step("begin", &beginning), Ok(id.clone()));
     let id = id.as_u64().unwrap() as u32;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stratum_services::backup::legacy::{close_head, delete_notes};
 use stratum_services::backup::{BackupError, Vault};
-use stratum_stack::Feature;
+use stratum_stack::{Feature, WallTime};
 
 use super::map_copies::{FOLDER, HEAD, MARGIN, MapCopy};
 use super::{looks, promises};
@@ -63,6 +63,11 @@ async fn close(vault: &Vault) -> Result<(), BackupError> {
 
 pub(in crate::backup) async fn has_moments(vault: &Vault) -> Result<bool, BackupError> {
     Ok(!vault.list::<1>(FOLDER).await?.is_empty())
+}
+
+/// About when the map was last copied, unless that copy is lost.
+pub(in crate::backup) async fn last_moment(vault: &Vault) -> Result<Option<WallTime>, BackupError> {
+    Ok(unless_lost(MapCopy::latest(vault).await)?.flatten().map(|copy| copy.until))
 }
 
 /// Deletes all that only moments need, but for bases and shipments.

@@ -25,7 +25,7 @@ use stratum_types::LogId;
 
 pub(super) use self::aliases::{delete_aliases_before, point_printed_as, promise_time};
 pub(super) use self::datasets::Candidates;
-pub(super) use self::handover::{delete_moments, has_moments};
+pub(super) use self::handover::{delete_moments, has_moments, last_moment};
 pub use self::map_copies::MARGIN;
 pub(super) use self::moments::Moments;
 use super::Backups;

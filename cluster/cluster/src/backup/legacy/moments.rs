@@ -6,13 +6,14 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use stratum_services::backup::legacy::Timeline;
 use stratum_services::backup::{BackupError, Vault};
-use stratum_stack::WallTime;
+use stratum_stack::{TokenFloor, WallTime};
 use stratum_types::LogId;
 
 use super::datasets::Candidates;
 use super::map_copies::{Epoch, MARGIN, MapCopy, MapHistory};
 use super::promises;
 use crate::backup::contents::{Restorable, Span};
+use crate::backup::named::Found;
 use crate::backup::saved_map::SavedMap;
 
 const CLOCK_ERROR_MAX: Duration = Duration::from_secs(60);
@@ -43,8 +44,21 @@ impl Moments {
         Ok(Self { vault, epochs, newest_map_loss, shards, promised })
     }
 
-    /// Keeps only the shard of the named instance, at the moments when there was one. Returns whether there was.
-    pub fn keep_instance(&mut self, name: &str) -> bool {
+    /// The highest. The newest copy of the map may lack it, if the MetaStore has gone back.
+    pub fn token_floor(&self) -> Option<TokenFloor> {
+        let copies = self.epochs.iter().flat_map(|epoch| &epoch.copies);
+        copies.filter_map(|copy| copy.map.token_floor).max()
+    }
+
+    pub fn find_instance(&self, name: &str) -> Option<Found> {
+        self.epochs.iter().rev().enumerate().find_map(|(later, epoch)| {
+            let (shard, _) = epoch.last_map().instance(name)?;
+            Some(Found { id: shard.0, is_dropped: later > 0, lost_map: None })
+        })
+    }
+
+    /// Keeps only the shard of the named instance, at the moments when there was one.
+    pub fn keep_instance(&mut self, name: &str) {
         let mut own = BTreeSet::new();
         self.epochs.retain_mut(|epoch| {
             let Some((shard, _)) = epoch.last_map().instance(name) else { return false };
@@ -53,7 +67,6 @@ impl Moments {
             true
         });
         self.shards.retain(|id, _| own.contains(id));
-        !own.is_empty()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -170,24 +183,14 @@ impl Moments {
         let recipe = |id: LogId| promises::recipe(&self.shards[&id], time, ends.get(&id));
         let recipes = map.shards.keys().map(|&id| Ok((id, recipe(id)?)));
         let recipes = recipes.collect::<Result<_, BackupError>>()?;
-        // The newest copy may lack the highest floor, if the MetaStore has gone back.
-        let copies = self.epochs.iter().flat_map(|epoch| &epoch.copies);
-        let token_floor = copies.filter_map(|copy| copy.map.token_floor).max();
+        let token_floor = self.token_floor();
         // These count even if the newest copy is lost.
         let newest = self.epochs.last().map_or(map, Epoch::last_map);
         let (last_dataset_id, users, has_tls) =
             (newest.last_dataset_id, newest.users.clone(), newest.has_tls);
-        Ok(Restorable {
-            time,
-            point: None,
-            is_earlier: false,
-            behind: Vec::new(),
-            vault: self.vault.clone(),
-            map: SavedMap { last_dataset_id, users, token_floor, has_tls, ..map.clone() },
-            recipes,
-            marks: BTreeMap::new(),
-            candidates: Some(candidates),
-        })
+        let map = SavedMap { last_dataset_id, users, token_floor, has_tls, ..map.clone() };
+        let plain = Restorable::new(time, self.vault.clone(), map, recipes);
+        Ok(Restorable { candidates: Some(candidates), ..plain })
     }
 }
 

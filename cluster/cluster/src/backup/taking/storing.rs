@@ -9,7 +9,7 @@ use stratum_host::Instant;
 use stratum_layers::points::Cut;
 use stratum_net::Responder;
 use stratum_services::backup::{BackupError, Schedule, Vault};
-use stratum_stack::{TokenFloor, WallTime};
+use stratum_stack::{Feature, Format, TokenFloor, WallTime};
 use tokio::sync::Notify;
 
 use super::StorePoint;
@@ -85,6 +85,8 @@ struct Writer {
     term: u64,
     head: Head,
     last: Option<SavedPoint>,
+    /// That of the last point, even if it is lost.
+    last_number: u64,
     last_map: Option<(u64, SavedMap)>,
     /// The highest so far. The MetaStore may have gone back to before that.
     token_floor: Option<TokenFloor>,
@@ -150,6 +152,7 @@ impl Backups {
                 unstored.take(term, last),
                 &rights,
                 2 * schedule.ship_every + GAP_ALLOWANCE,
+                self.node.format(),
             );
             self.write(vault, unstored, writer).await?;
         }
@@ -184,7 +187,10 @@ impl Backups {
 impl Writer {
     async fn begin(vault: &Vault, term: u64) -> Result<Self, BackupError> {
         let mut writer = Self { term, ..Self::default() };
-        let Some(batch) = Batch::list(vault).await?.into_iter().rfind(|it| it.last < term) else {
+        let (head, listed) = (Head::read(vault).await?, Batch::list(vault).await?);
+        let numbers = head.batches.iter().chain(&listed).map(|it| it.last);
+        writer.last_number = numbers.filter(|&last| last < term).max().unwrap_or(0);
+        let Some(batch) = listed.into_iter().rfind(|it| it.last < term) else {
             return Ok(writer);
         };
         writer.head = writer.head.followed_by(batch);
@@ -196,7 +202,7 @@ impl Writer {
         Ok(writer)
     }
 
-    fn prepare(&mut self, taken: Vec<Taken>, rights: &Rights, gap: Duration) {
+    fn prepare(&mut self, taken: Vec<Taken>, rights: &Rights, gap: Duration, format: Format) {
         let (mut points, mut previous) = (Vec::new(), None::<&Taken>);
         for taken in &taken {
             if previous.is_none_or(|it| {
@@ -207,7 +213,8 @@ impl Writer {
                     taken.layout.saved(&taken.unborn, rights.clone()),
                 );
             }
-            let point = self.saved(taken);
+            let point = self.saved(taken, format);
+            self.last_number = point.number;
             (self.last, previous) = (Some(point.clone()), Some(taken));
             points.push(point);
         }
@@ -228,7 +235,11 @@ impl Writer {
     }
 
     /// A shard that is behind is no further behind than it was in the last point.
-    fn saved(&self, Taken { number, label, layout, cuts, .. }: &Taken) -> SavedPoint {
+    fn saved(
+        &self,
+        Taken { number, label, layout, cuts, .. }: &Taken,
+        format: Format,
+    ) -> SavedPoint {
         let last_label = self.last.as_ref().map_or(WallTime(0), |last| last.label);
         let label = if last_label - *label <= LABEL_DISORDER_MAX {
             WallTime(label.0.max(last_label.0 + 1))
@@ -252,6 +263,7 @@ impl Writer {
             label,
             map: self.last_map.as_ref().expect("it was just followed").0,
             cuts,
+            previous: if format.has(Feature::PointsAreChained) { self.last_number } else { 0 },
         }
     }
 }

@@ -67,7 +67,7 @@ impl Node {
 
     /// A limit that `new` leaves out stays as it was. Gives the quota as it is then.
     pub async fn set_quota(&self, new: Quota) -> Result<Quota, AdminError> {
-        self.refresh_own_map().await?;
+        self.refresh_whole_map().await?;
         self.check_quota(&new)?;
         let amending = self.amend(Key::Quotas, |_, quotas: Option<Vec<Quota>>| {
             let mut quotas = quotas.unwrap_or_default();
@@ -90,7 +90,7 @@ impl Node {
 
     /// Says whether there was one.
     pub async fn remove_quota(&self, subject: &QuotaSubject) -> Result<bool, AdminError> {
-        self.refresh_own_map().await?;
+        self.refresh_whole_map().await?;
         let remove = |quotas: Option<Vec<Quota>>| {
             let mut quotas = quotas?;
             quotas.remove(quotas.iter().position(|it| it.subject == *subject)?);

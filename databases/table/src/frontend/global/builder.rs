@@ -119,13 +119,9 @@ impl Tables {
         new.last_loss = new.last_loss.max(old.last_loss).max(loss);
         let replace = |settings: &mut Settings| {
             for index in settings.global_indexes.iter_mut().filter(|it| it.id == old.id) {
-                *index = match index.stage {
-                    Stage::Building => new.clone(),
-                    Stage::Rebuilding | Stage::Ready => {
-                        GlobalIndex { stage: Stage::Rebuilding, ..new.clone() }
-                    }
-                    Stage::Dropping => continue,
-                };
+                if index.stage != Stage::Dropping {
+                    *index = GlobalIndex { stage: index.stage.begun_anew(), ..new.clone() };
+                }
             }
             Ok(())
         };

@@ -37,7 +37,7 @@ pub struct GlobalIndex {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
     Building,
-    /// In place of one that was ready before a loss.
+    /// In place of one that was ready before a loss or a restore.
     Rebuilding,
     /// Every shard has given it all of its rows. Only now does it answer look-ups.
     Ready,
@@ -48,6 +48,11 @@ pub enum Stage {
 impl Stage {
     pub(crate) fn is_building(self) -> bool {
         matches!(self, Self::Building | Self::Rebuilding)
+    }
+
+    /// That of an index which takes the place of one at this stage.
+    pub(crate) fn begun_anew(self) -> Self {
+        if self == Self::Ready { Self::Rebuilding } else { self }
     }
 }
 

@@ -125,6 +125,15 @@ impl LayerTxn {
         }
     }
 
+    /// See [`Ownership::is_closed`].
+    pub fn set_closed(&mut self, is_closed: bool) {
+        if self.ownership().is_closed != is_closed {
+            let mut ownership = self.ownership().clone();
+            ownership.is_closed = is_closed;
+            self.set_ownership(ownership);
+        }
+    }
+
     pub fn mark(&self) -> Savepoint {
         self.txn.mark()
     }

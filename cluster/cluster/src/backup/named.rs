@@ -1,0 +1,237 @@
+//! The last state of one dataset or instance, which may have been dropped since.
+//!
+//! A restore either proves that it has every write that was acknowledged before the drop, or says why it
+//! cannot. A dataset's shards go on being shipped, so they are replayed up to the drop's own entry. An
+//! instance's shard goes with it, so that is [closed](Closing) and saved first.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use stratum_log::MetaStore;
+use stratum_services::backup::{BackupError, BackupId, Vault};
+use stratum_stack::{Dataset, DatasetId, Position, TokenFloor};
+use stratum_types::LogId;
+
+use super::plan::{PLAN, PlanRecord};
+use super::points::SavedPoint;
+use super::saved_map::SavedMap;
+use super::{Backups, Contents, Restorable, Wanted, unless_lost};
+use crate::admin::unavailable;
+use crate::map::{Dropped, Key};
+use crate::{AdminError, Node};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Named {
+    Dataset { database: String, name: String },
+    Instance(String),
+}
+
+/// What a cluster knows of a name. Its backup may not show that yet.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Fate {
+    /// The ID of the last dataset, or instance's shard, that had it. Old drops of datasets are forgotten.
+    last: Option<u32>,
+    is_dropped: bool,
+}
+
+/// The last that has a name, in an archive's maps.
+#[derive(Clone, Copy)]
+pub(super) struct Found {
+    pub id: u32,
+    /// Some later map lacks it.
+    pub is_dropped: bool,
+    /// A later map that cannot be read.
+    pub lost_map: Option<u64>,
+}
+
+/// Which backup a restored dataset comes from.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Source {
+    pub(super) backup: BackupId,
+    pub(super) token_floor: TokenFloor,
+}
+
+/// The object `SHARD/closing`, which says that a point was taken after the shard had been closed to writes.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Closing {
+    point: u64,
+    /// A recovery opens the shard again, and raises this.
+    token_floor: Option<TokenFloor>,
+}
+
+impl Closing {
+    pub async fn write(vault: &Vault, shard: LogId, point: &SavedPoint) -> Result<(), BackupError> {
+        let token_floor = SavedMap::read(vault, point.map).await?.token_floor;
+        vault.put(&Self::name(shard), &Self { point: point.number, token_floor }).await
+    }
+
+    fn name(shard: LogId) -> String {
+        format!("{shard}/closing")
+    }
+}
+
+impl Named {
+    pub(super) fn id_in(&self, map: &SavedMap) -> Option<u32> {
+        match self {
+            Self::Dataset { database, name } => map.open_dataset(database, name).map(|it| it.id.0),
+            Self::Instance(name) => map.instance(name).map(|(shard, _)| shard.0),
+        }
+    }
+}
+
+impl Contents {
+    /// The most that can be restored of what it was [narrowed to](Self::of). Its
+    /// [`shortfall`](Restorable::shortfall) says if that may lack writes from before a drop. `fate` is the
+    /// word of the backup's own cluster.
+    pub async fn last(&self, fate: Option<Fate>) -> Result<Restorable, BackupError> {
+        let (named, found) = self.named.as_ref().expect("it was narrowed to a name");
+        let doubt = if let Some(number) = found.lost_map {
+            Some(format!("{} is lost, and may have had a later one", SavedMap::name(number)))
+        } else if fate.is_some_and(|it| it.last > Some(found.id)) {
+            Some("a later one had that name, and is in no restore point".into())
+        } else if fate.is_some_and(|it| it.is_dropped && !found.is_dropped) {
+            Some("it was dropped, and the backup has not come that far".into())
+        } else {
+            None
+        };
+        let (chosen, lack) = match named {
+            _ if !found.is_dropped => (self.choose(Wanted::Latest).await?, None),
+            Named::Dataset { database, name } => match self.at_drop(database, name, found).await {
+                Ok(chosen) => (chosen, None),
+                Err(why @ BackupError::Unavailable(_)) => return Err(why),
+                Err(why) => {
+                    let lack = format!("its log is not whole up to its drop ({why})");
+                    (self.choose(Wanted::Latest).await?, Some(lack))
+                }
+            },
+            Named::Instance(_) => {
+                let chosen = self.choose(Wanted::Latest).await?;
+                let is_closed = self.is_closed_in(&chosen, LogId(found.id)).await?;
+                let lack = "no whole point is known to be from after its last write";
+                (chosen, (!is_closed).then(|| lack.to_owned()))
+            }
+        };
+        Ok(Restorable { shortfall: doubt.or(lack), ..chosen })
+    }
+
+    async fn is_closed_in(&self, chosen: &Restorable, shard: LogId) -> Result<bool, BackupError> {
+        let closing = unless_lost(self.vault.get::<Closing>(&Closing::name(shard)).await)?;
+        let Some((closing, number)) = closing.zip(chosen.point) else { return Ok(false) };
+        let map = SavedMap::read(&self.vault, self.points.numbered(number).await?.map).await?;
+        Ok(number >= closing.point && map.token_floor == closing.token_floor)
+    }
+
+    /// Each shard's replay begins no later than the last point that has the dataset, and may go on to a
+    /// point from after the drop had reached every shard. Other shards need not be whole in either.
+    async fn at_drop(
+        &self,
+        database: &str,
+        name: &str,
+        found: &Found,
+    ) -> Result<Restorable, BackupError> {
+        let none = || BackupError::Incomplete("every point that has it".into());
+        let before = self.points.last_point().await?.ok_or_else(none)?;
+        let mut map = SavedMap::read(&self.vault, before.map).await?;
+        let dataset = map.open_dataset(database, name).filter(|it| it.id.0 == found.id);
+        let dataset = dataset.ok_or_else(none)?.clone();
+        let (after, shards) = self.point_after_drop(&before, &dataset, (database, name)).await?;
+        let mut recipes = BTreeMap::new();
+        for shard in shards {
+            // A shard that has been split off since must be built from its parent.
+            let first = before.cuts.get(&shard).copied().flatten().map(|cut| cut.mark.position);
+            let goal = after.exact_mark(shard).expect("that point was chosen for it");
+            let recipe =
+                self.points.catalogs.recipe_through(shard, first.unwrap_or(Position::ZERO), goal);
+            recipes.insert(shard, recipe.await?);
+        }
+        self.take_newest_rights(&mut map).await?;
+        Ok(Restorable {
+            point: Some(before.number),
+            dropped: Some(DatasetId(found.id)),
+            ..Restorable::new(before.label, self.vault.clone(), map, recipes)
+        })
+    }
+
+    /// The first that lacks the dataset, and in which none of the shards that may have had it is behind.
+    /// It returns those too.
+    async fn point_after_drop(
+        &self,
+        before: &SavedPoint,
+        dataset: &Dataset,
+        (database, name): (&str, &str),
+    ) -> Result<(SavedPoint, BTreeSet<LogId>), BackupError> {
+        let mut shards = BTreeSet::from_iter(dataset.ranges.iter().map(|range| range.shard));
+        let (mut last_map, mut is_gone) = (before.map, false);
+        for &batch in self.points.batches.iter().filter(|it| it.last > before.number) {
+            let points = unless_lost(batch.read(&self.vault).await)?.into_iter().flatten();
+            for point in points.filter(|point| point.number > before.number) {
+                if !is_gone && std::mem::replace(&mut last_map, point.map) != point.map {
+                    let map = SavedMap::read(&self.vault, point.map).await?;
+                    let listed = map.datasets.get(database).and_then(|all| all.get(name));
+                    is_gone = listed.is_none_or(|it| it.id != dataset.id);
+                    // A child has a higher ID than its parent.
+                    for (shard, saved) in &map.shards {
+                        if shards.contains(shard) {
+                            let children = saved.lineage.children.iter().copied();
+                            shards.extend(children.filter(|it| !before.cuts.contains_key(it)));
+                        }
+                    }
+                }
+                if is_gone && shards.iter().all(|&shard| point.exact_mark(shard).is_some()) {
+                    return Ok((point, shards));
+                }
+            }
+        }
+        Err(BackupError::Refused("no point since then has all of its shards".into()))
+    }
+}
+
+impl Backups {
+    /// There is none if `backup` is another cluster's.
+    pub async fn fate(&self, backup: BackupId, named: &Named) -> Result<Option<Fate>, AdminError> {
+        self.node.refresh_whole_map().await?;
+        if !self.node.is_own_backup(backup).await? {
+            return Ok(None);
+        }
+        let (present, dropped) = match named {
+            Named::Dataset { database, name } => {
+                let found = self.node.read_record::<Dataset>(Key::Dataset { database, name }).await;
+                let dropped = self.node.read_record::<Dropped>(Key::Dropped).await;
+                let finished = found.map_err(unavailable)?.filter(|it| it.operation().is_none());
+                let dropped = dropped.map_err(unavailable)?.unwrap_or_default();
+                (
+                    finished.map(|it| (it.id.0, it.notes.configuration.is_dropped)),
+                    dropped.last_finished(database, name).map(|id| id.0),
+                )
+            }
+            Named::Instance(name) => {
+                let map = self.node.map();
+                let open =
+                    map.instances().find(|(_, it, stage)| it.name == *name && stage.is_open());
+                // The map does not say which of the dropped ones were ever opened.
+                (open.map(|(shard, ..)| (shard.0, false)), None)
+            }
+        };
+        Ok(Some(match present {
+            Some((id, is_dropped)) => Fate { last: Some(id), is_dropped },
+            None => Fate { last: dropped, is_dropped: true },
+        }))
+    }
+}
+
+impl Node {
+    /// So that a dataset which is made next begins above every version that another cluster gave out for
+    /// it. This cluster's own drops have left their floors.
+    pub async fn raise_token_floor_above(&self, source: Source) -> Result<(), AdminError> {
+        if !self.is_own_backup(source.backup).await? {
+            self.raise_token_floor_routinely(source.token_floor, 0).await?;
+        }
+        Ok(())
+    }
+
+    async fn is_own_backup(&self, backup: BackupId) -> Result<bool, AdminError> {
+        let register = self.meta().read(PLAN).await.map_err(unavailable)?;
+        Ok(PlanRecord::decode(&register)?.is_some_and(|it| it.id == backup))
+    }
+}

@@ -94,6 +94,7 @@ go-tests: tools
 
 last-release: alone-tests
 	$(IDLE) scripts/build-release
+	$(IDLE) scripts/build-release 97c10ed1
 
 # Whatever reads a real clock runs in turn, so that none of it meets more load than it was written for.
 audit: real-tests

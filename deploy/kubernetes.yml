@@ -71,7 +71,7 @@ spec:
             matchLabels: {app.kubernetes.io/name: stratum}
       containers:
         - name: stratum
-          image: registry.example.net/stratum:0.8.0
+          image: registry.example.net/stratum:0.9.0
           command: [sh, -ec]
           # The config stands here, so that a change to it restarts the pods one at a time.
           args:

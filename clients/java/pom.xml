@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>example.stratum</groupId>
   <artifactId>stratum-client</artifactId>
-  <version>0.8.0</version>
+  <version>0.9.0</version>
   <description>The Java client of Stratum's tables</description>
 
   <properties>

@@ -45,7 +45,7 @@ class Rolling:
     def send_every_command(self, node, name):
         """Then the replicas must agree. One that did not might since have rebuilt itself, so their logs count too."""
         every = EveryCommand(self.cluster, node, name)
-        for scene in (every.tables, every.keys, every.nodes):
+        for scene in (every.tables, every.transactions, every.keys, every.nodes):
             scene()
         differs, comparison = self.cluster.cli("shard", "verify")
         rebuilds = [line for it in self.cluster.nodes for line in log_of(it).splitlines() if "must rebuild" in line]

@@ -326,7 +326,7 @@ impl Node {
 
     /// The cluster's, as far as this node has heard. It only rises.
     pub(crate) fn format(&self) -> Format {
-        (*self.0.format.lock()).max(Format::PREVIOUS)
+        (*self.0.format.lock()).max(Format::OLDEST_LOGGED)
     }
 
     pub(crate) fn refusal(&self) -> &watch::Sender<Option<String>> {

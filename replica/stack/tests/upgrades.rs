@@ -202,7 +202,7 @@ fn a_shard_of_the_first_format_leaves_it_with_its_next_command_though_a_replica_
         for node in [2, 3] {
             shard.restart(node).await;
         }
-        assert_eq!(format_after_a_command(&shard, 2).await, Format::PREVIOUS);
+        assert_eq!(format_after_a_command(&shard, 2).await, Format::OLDEST_LOGGED);
     });
 }
 

@@ -70,6 +70,7 @@ pub use self::http_frontend::{serve_database, serve_http_frontend};
 use self::log_writer::LogWriter;
 use self::store_memory::StoreMemory;
 use self::stores::RocksStores;
+pub use self::upgrade::upgrade_path;
 
 /// Of the release.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");

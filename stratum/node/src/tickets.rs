@@ -44,7 +44,7 @@ fn subject(path: &str) -> Option<Subject> {
         ["backup", "start" | "stop"] => Some(Subject::Backup),
         ["instances", "create" | "drop" | "restore"] => Some(Subject::Instances),
         ["layers", _] | ["shards", _, "layers", _] => Some(Subject::Layers),
-        ["upgrade", "hold" | "finalize"] => Some(Subject::Upgrade),
+        ["upgrade", ..] => Some(Subject::Upgrade),
         ["nodes", node, "drain" | "remove"] => node.parse().ok().map(Subject::Node),
         ["shards", shard, "move" | "replicas" | "switch" | "unpin"] => {
             shard.parse().ok().map(Subject::Shard)

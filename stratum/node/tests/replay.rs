@@ -126,3 +126,8 @@ fn check_replays(format: Format) {
 fn a_log_of_format_7_replays_as_it_did() {
     check_replays(Format::Seventh);
 }
+
+#[test]
+fn a_log_of_format_8_replays_as_it_did() {
+    check_replays(Format::Eighth);
+}

@@ -1,5 +1,7 @@
 //! `stratum upgrade`.
 
+use stratum_node::upgrade_path;
+
 use crate::admin_client::{AdminClient, BadRequest};
 use crate::cluster_file::Target;
 
@@ -21,14 +23,14 @@ enum Command {
 
 impl Args {
     pub fn run(self) -> anyhow::Result<()> {
-        let (path, outcome) = match self.command {
+        let (order, outcome) = match self.command {
             Command::Hold => (
-                "/v1/upgrade/hold",
+                "hold",
                 "The upgrade is held open: nodes can go back until `stratum upgrade finalize`.",
             ),
-            Command::Finalize => ("/v1/upgrade/finalize", "The upgrade is final."),
+            Command::Finalize => ("finalize", "The upgrade is final."),
         };
-        post_to_an_upgraded_node(AdminClient::of(&self.target)?, path)?;
+        post_to_an_upgraded_node(AdminClient::of(&self.target)?, &upgrade_path(order))?;
         println!("{outcome}");
         Ok(())
     }

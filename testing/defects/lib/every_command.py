@@ -18,7 +18,7 @@ SET_ACL, CHECK, CREATE_CONTAINER = 7, 13, 19
 
 
 class EveryCommand:
-    """Sends them through one node. `name` keeps its tables, `name`-t and `name`-u, and its znodes apart from another's."""
+    """Sends them through one node. `name` keeps its tables, such as `name`-t, and its znodes apart from another's."""
 
     def __init__(self, cluster, node, name):
         self.cluster, self.node, self.name, self.answers = cluster, node, name, Counter()
@@ -63,6 +63,30 @@ class EveryCommand:
         Path(self.cluster.root, f"{self.name}.jsonl").write_text("\n".join(lines) + "\n")
         self.command("table", "import", f"{self.name}-t", f"{self.name}.jsonl")
 
+    def transactions(self):
+        """With conditions on values, and global indexes."""
+        table = f"{self.name}-g"
+        self.cluster.must("table", "create", table)
+        session = self.cluster.ok("POST", "/v1/sessions")["session"]
+
+        def transact(request, *parts, options=""):
+            body = [{"table": name, "partition": partition, "mutations": [{"sort": "s", **change}], "gets": ["s"]} for name, partition, change in parts]
+            self.answers[self.cluster.http("POST", f"/v1/transactions?session={session}&request={request}{options}", body, node=self.node, timeout=20)[0]] += 1
+
+        for k in range(20):
+            self.table("PUT", f"g/rows/p{k}/s", {"mail": f"m{k}", "city": k % 3, "left": 2})
+        self.command("table", "index", table, "mail", "--unique")
+        self.command("table", "index", table, "city", "--global")
+        for k in range(20):
+            self.table("PATCH", f"g/rows/p{k}/s", {"mail": f"m{k + 18}", "city": k % 4})
+            self.table("POST", f"g/rows/p{k % 4}", [{"sort": "s", "add": {"left": -1}, "if": [["left", ">=", 1]]}])
+        for k in (1, 2, 2, *range(3, 12)):
+            debit = (table, f"p{4 + k % 3}", {"add": {"left": -1}, "if": [["left", ">=", 1]]})
+            transact(k, debit, (table, f"p{k + 7}", {"add": {"left": 1}}), (f"{self.name}-t", f"paid{k}", {"put": {"a": k}, "ttl_ms": 1500}))
+        for k, token in enumerate((7, 6, 8), 12):
+            transact(k, (table, "p19", {"delete": True}), (table, f"new{k}", {"put": {"mail": "moved"}}), options=f"&lock=moves&token={token}")
+        self.command("table", "index", table, "city", "--global", "--drop")
+
     def keys(self):
         etcd, _ = self.connect()
         etcd.put_many([f"large/{k}" for k in range(9000)], "v")
@@ -92,6 +116,7 @@ class EveryCommand:
         session.make(f"{root}/app/private", rights=wire.acl((wire.ALL_RIGHTS, "auth", "")))
         session.call(SET_ACL, string(f"{root}/app/queue") + wire.acl((5, "world", "anyone"), (wire.ALL_RIGHTS, "auth", "")) + i32(-1))
         session.call(CREATE_CONTAINER, wire.create(f"{root}/app/box", flags=CONTAINER))
+        session.call(wire.ADD_WATCH, string(f"{root}/app/box/in") + i32(0))
         session.make(f"{root}/app/box/in")
         session.call(DELETE_NODE, string(f"{root}/app/box/in") + i32(-1))
         session.call(CREATE_TTL, wire.create(f"{root}/app/ttl", flags=WITH_TTL) + i64(1500))

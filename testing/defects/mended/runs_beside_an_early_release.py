@@ -11,8 +11,8 @@ from pathlib import Path
 from lib import STRATUM, Cluster, need, verdict, wait_for
 from lib import cluster as clusters
 
-OLD_RELEASE = "c6f276d1"
-ROW, STEP = "/v1/tables/t/rows/p/s", "upgrade every node to 97c10ed1 first"
+OLD_RELEASE = "97c10ed1"
+ROW, STEP = "/v1/tables/t/rows/p/s", "upgrade every node to 0.8.0 first"
 
 
 def start_with(program, *nodes):
@@ -23,7 +23,7 @@ def start_with(program, *nodes):
         node.start()
 
 
-OLD = clusters.STRATUM = os.path.abspath(need(os.environ.get("OLD"), "set OLD to the program of c6f276d1"))
+OLD = clusters.STRATUM = os.path.abspath(need(os.environ.get("OLD"), "set OLD to the program of 97c10ed1"))
 cluster = Cluster(shards=1)
 clusters.STRATUM = STRATUM
 cluster.ok("PUT", "/v1/tables/t")

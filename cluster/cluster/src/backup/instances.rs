@@ -1,7 +1,7 @@
 //! Restores one instance from a backup into a running cluster, on a new shard.
 
 use serde::{Deserialize, Serialize};
-use stratum_stack::{Format, WallTime};
+use stratum_stack::WallTime;
 
 use super::restore::{POSITIONS_SKIPPED, Rebuild};
 use super::{Backups, Contents, Destination};
@@ -70,7 +70,7 @@ impl Backups {
         let new = NewInstance { database: saved.database.clone(), name, port };
         let instance = self.node.check_new_instance(new).await?;
         let format = point.format().await?;
-        if format > self.node.format().max(Format::PREVIOUS) {
+        if format > self.node.format() {
             return Err(AdminError::Invalid(format!(
                 "that instance was saved in {}, which this cluster does not have yet; upgrade every \
                  node first",

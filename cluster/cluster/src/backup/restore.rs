@@ -182,7 +182,7 @@ impl Backups {
         self.node.map().check_ports_differ(&instances).map_err(AdminError::Invalid)?;
         let oldest = self.node.map().nodes.iter().map(|(&id, it)| (it.format(), id)).min();
         if let Some((format, node)) = oldest.filter(|it| it.0 < Format::NEWEST)
-            && format.max(Format::PREVIOUS) < point.format().await?
+            && format.max(Format::OLDEST_LOGGED) < point.format().await?
         {
             let why = format!("{node} runs a build that cannot read this backup; upgrade it first");
             return Err(AdminError::Invalid(why));

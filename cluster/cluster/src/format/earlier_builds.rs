@@ -1,5 +1,5 @@
-//! This build logs entries in the last release's format at least, so it cannot run beside a build
-//! from before that. It does open their folders, once those builds have stopped.
+//! This build runs only beside the last release. It does open the folders of earlier ones, once those
+//! have stopped, and no hold keeps the way back to them open.
 
 use std::time::Duration;
 
@@ -7,15 +7,20 @@ use stratum_stack::Format;
 
 use crate::Node;
 
-const LAST_RELEASE: &str = "97c10ed1";
+const LAST_RELEASE: &str = "0.8.0";
 const CHECK_PAUSE: Duration = Duration::from_millis(100);
 /// A peer that has just started with this build has put that on the map well within this.
 const SILENT_CHECKS: u32 = 20;
 
 impl Node {
+    /// The format of the release before the one that this node announces.
+    fn previous_format(&self) -> Format {
+        Format::at_most(self.settings().record.format().number() - 1)
+    }
+
     /// Once the cluster has the last release's format, such builds are outdated, and hinder nobody.
     pub(crate) fn check_no_earlier_build(&self) -> Result<(), String> {
-        let needed = self.settings().record.format().min(Format::PREVIOUS);
+        let needed = self.previous_format();
         let mut earlier = {
             let map = self.map();
             if map.format >= needed {
@@ -34,16 +39,19 @@ impl Node {
         }
     }
 
-    /// The same, but only for a node that serves nothing yet. One that does goes on, and the replicas
-    /// of an earlier build that starts beside it stop at its first entry.
+    /// Only a node that serves nothing yet is refused. One that does goes on, and the replicas of an
+    /// earlier build that starts beside it stop at its first entry that they cannot apply.
     pub(crate) fn check_may_begin(&self) -> Result<(), String> {
-        let has_begun = !self.hosted().borrow().is_empty();
-        if has_begun { Ok(()) } else { self.check_no_earlier_build() }
+        if !self.hosted().borrow().is_empty() {
+            return Ok(());
+        }
+        self.check_no_earlier_build()?;
+        self.map().check_may_reach(self.previous_format())
     }
 
-    pub(crate) async fn until_no_earlier_build(&self) {
+    pub(crate) async fn until_may_begin(&self) {
         for checks in 0.. {
-            let Err(why) = self.check_no_earlier_build() else { return };
+            let Err(why) = self.check_may_begin() else { return };
             if checks == SILENT_CHECKS {
                 tracing::error!("this node waits: {why}");
             }

@@ -1,21 +1,37 @@
 //! Holding an upgrade open: the cluster keeps the last release's format although every node has
-//! this build, so that they can all go back.
+//! this build, so that they can all go back. The hold is on the map, so nodes save it for a recovery.
 
-use stratum_log::{MetaError, MetaStore, Swap};
+use stratum_log::MetaError;
 use stratum_stack::Format;
 
 use crate::admin::unavailable;
-use crate::map::{Key, from_json, to_json};
+use crate::map::{Key, Map};
 use crate::{AdminError, Node};
 
-/// The number of the format that is held, or `null`. The last release ignores this register, and
-/// since it is among the map's, nodes save it for a recovery.
-const HOLD: &str = "map/upgrade-hold";
+impl Map {
+    /// A hold is void once the cluster is past its format.
+    pub(super) fn held_format(&self) -> Option<Format> {
+        self.upgrade_hold.filter(|&held| held >= self.format)
+    }
+
+    /// Refuses while the upgrade *to* the release of `format` is still held open.
+    pub(super) fn check_may_reach(&self, format: Format) -> Result<(), String> {
+        match self.held_format() {
+            Some(held) if held < format => Err(format!(
+                "an earlier upgrade is still held open in {}, which this release would end; \
+                 run `stratum upgrade finalize`, or go back to the last release",
+                held.name()
+            )),
+            _ => Ok(()),
+        }
+    }
+}
 
 impl Node {
     /// Once this has returned, the format does not rise before [`finalize_upgrade`](Self::finalize_upgrade).
     pub async fn hold_upgrade(&self) -> Result<(), AdminError> {
         self.refresh_own_map().await?;
+        self.map().check_may_reach(Format::PREVIOUS).map_err(AdminError::Invalid)?;
         self.set_hold(Some(Format::PREVIOUS)).await.map_err(unavailable)?;
         // A node that has not seen the hold can now no longer swap in a newer format.
         let rewrite = |now: Option<u32>| now.or(Some(Format::First.number()));
@@ -32,39 +48,29 @@ impl Node {
     /// Ends the hold and raises the format, unless that would leave a node behind.
     pub async fn finalize_upgrade(&self) -> Result<(), AdminError> {
         self.refresh_own_map().await?;
-        self.check_all_upgraded()?;
+        let is_earlier_upgrade = self.map().check_may_reach(Format::PREVIOUS).is_err();
+        let format = if is_earlier_upgrade { Format::PREVIOUS } else { Format::NEWEST };
+        self.check_all_have(format)?;
         self.set_hold(None).await.map_err(unavailable)?;
         self.raise_format().await.map_err(unavailable)?;
-        self.check_all_upgraded()
+        self.check_all_have(format)
     }
 
-    /// A hold is void once the cluster is past its format.
+    /// As the MetaStore has it now.
     pub(crate) async fn held_format(&self) -> Result<Option<Format>, MetaError> {
-        let register = self.meta().read(HOLD).await?;
-        if register.value.is_empty() {
-            return Ok(None);
-        }
-        let number: Option<u32> =
-            from_json(&register.value).map_err(|why| MetaError(format!("{HOLD}: {why}")))?;
-        Ok(number.map(Format::at_most).filter(|&held| held >= self.map().format))
+        self.read_record::<Option<u32>>(Key::UpgradeHold).await?;
+        Ok(self.map().held_format())
     }
 
     async fn set_hold(&self, format: Option<Format>) -> Result<(), MetaError> {
-        loop {
-            let version = self.meta().read(HOLD).await?.version;
-            self.check_ticket().await?;
-            let value = to_json(&format.map(Format::number));
-            if let Swap::Done(_) = self.meta().swap(HOLD, version, value).await? {
-                return Ok(());
-            }
-        }
+        self.update(Key::UpgradeHold, |_| Some(format.map(Format::number))).await.map(drop)
     }
 
-    fn check_all_upgraded(&self) -> Result<(), AdminError> {
+    fn check_all_have(&self, format: Format) -> Result<(), AdminError> {
         let (meta_members, map) = (self.meta().status().members, self.map());
-        let old = map.present_builds(&meta_members).filter(|&(_, it)| it < Format::NEWEST);
+        let old = map.present_builds(&meta_members).filter(|&(_, it)| it < format);
         match Vec::from_iter(old.map(|(node, _)| node.to_string())).join(", ") {
-            old if old.is_empty() || map.format == Format::NEWEST => Ok(()),
+            old if old.is_empty() || map.format >= format => Ok(()),
             old => Err(AdminError::Invalid(format!("upgrade or drain {old} first"))),
         }
     }

@@ -59,6 +59,8 @@ pub(crate) struct Map {
     pub roll: Roll,
     /// The cluster's. It only rises.
     pub format: Format,
+    /// It is void once `format` is past it.
+    pub upgrade_hold: Option<Format>,
     /// An instance's shard leaves this when it is dropped, at any moment. Its chain stays.
     pub shards: BTreeMap<LogId, ShardRecord>,
     pub dropped_shards: BTreeSet<LogId>,
@@ -147,6 +149,9 @@ impl Map {
             Some(Key::Format) => {
                 self.format = self.format.max(Format::at_most(from_json(value)?));
                 self.catalog_changes += 1;
+            }
+            Some(Key::UpgradeHold) => {
+                self.upgrade_hold = from_json::<Option<u32>>(value)?.map(Format::at_most);
             }
             Some(Key::Chain(id)) => {
                 let chain = Chain::decode(value)?;

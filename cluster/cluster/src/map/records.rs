@@ -224,6 +224,8 @@ pub(crate) enum Key<'a> {
     Roll,
     /// The number of the cluster's format.
     Format,
+    /// The number of the format at which an upgrade is held open, or `null`.
+    UpgradeHold,
     Node(NodeId),
     Shard(LogId),
     Chain(LogId),
@@ -257,6 +259,7 @@ impl<'a> Key<'a> {
         match key.strip_prefix(RECORDS)?.splitn(3, '/').collect::<Vec<_>>()[..] {
             ["cluster"] => Some(Self::Cluster),
             ["format"] => Some(Self::Format),
+            ["upgrade-hold"] => Some(Self::UpgradeHold),
             ["roll"] => Some(Self::Roll),
             ["node", id] => id.parse().ok().map(Self::Node),
             ["shard", id] => id.parse().ok().map(Self::Shard),
@@ -281,6 +284,7 @@ impl fmt::Display for Key<'_> {
         match self {
             Self::Cluster => write!(f, "{RECORDS}cluster"),
             Self::Format => write!(f, "{RECORDS}format"),
+            Self::UpgradeHold => write!(f, "{RECORDS}upgrade-hold"),
             Self::Roll => write!(f, "{RECORDS}roll"),
             Self::Node(id) => write!(f, "{RECORDS}node/{id}"),
             Self::Shard(id) => write!(f, "{RECORDS}shard/{id}"),

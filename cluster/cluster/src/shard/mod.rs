@@ -136,7 +136,7 @@ impl Node {
         // A watch may lag. A local loglet that was sealed since would take writes again, if its disk
         // has gone back to before the seal. Each try waits for seconds before it fails.
         while self.meta().catch_up(CHAINS).await.is_err() {}
-        self.until_no_earlier_build().await;
+        self.until_may_begin().await;
         let mut changes = self.map_changes();
         let (mut running, mut approvers) = (BTreeMap::new(), BTreeMap::new());
         let mut started_changes = self.started().subscribe();

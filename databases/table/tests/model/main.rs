@@ -96,7 +96,7 @@ async fn start_replicas(
 
 #[test]
 fn random_writes_and_reads_match_the_model_on_every_replica() {
-    let formats = Format::ALL.into_iter().filter(|&it| it >= Format::PREVIOUS);
+    let formats = Format::ALL.into_iter().filter(|&it| it >= Format::OLDEST_LOGGED);
     for (format, seed) in formats.flat_map(|it| (0..20).map(move |seed| (it, seed))) {
         let sim = Sim::new(seed);
         sim.run(async {

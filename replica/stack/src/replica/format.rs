@@ -29,9 +29,11 @@ pub enum Format {
 
 impl Format {
     pub const NEWEST: Self = Self::Ninth;
+    /// That of the last release, which is the only one that can run beside this one.
+    pub const PREVIOUS: Self = Self::Eighth;
     /// The oldest in which this release logs entries. A shard in an earlier format is raised to it by
     /// its next entry, so only code that applies entries has to know the earlier ones.
-    pub const PREVIOUS: Self = Self::Seventh;
+    pub const OLDEST_LOGGED: Self = Self::Seventh;
     pub const ALL: [Self; 9] = [
         Self::First,
         Self::Second,
@@ -67,7 +69,7 @@ impl Shared {
 
     /// What the shard is in, or is raised to by this replica's next entry.
     fn agreed_format(&self) -> Format {
-        self.log.cluster_format().max(Format::PREVIOUS).min(*self.newest_format.lock())
+        self.log.cluster_format().max(Format::OLDEST_LOGGED).min(*self.newest_format.lock())
     }
 
     fn shown_format(&self) -> Format {

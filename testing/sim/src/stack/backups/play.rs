@@ -7,7 +7,7 @@ use stratum_cluster::backup::{MARGIN, Wanted};
 use stratum_host::WallTime;
 use stratum_host::sim::DiskCopy;
 use stratum_services::backup::Schedule;
-use stratum_stack::Format;
+use stratum_stack::{Feature, Format};
 use stratum_types::{LogId, NodeId};
 
 use super::bucket::Trouble;
@@ -27,7 +27,7 @@ impl Scene {
         self.found().await;
         let keep = *sim.pick(&[FOR_EVER, FOR_EVER, FOR_EVER, ms(40_000)]);
         let (may_lose, may_split) = (sim.chance(0.6), sim.chance(0.6));
-        let has_points = || *self.system.announced_format.lock() == Format::NEWEST;
+        let has_points = || self.system.announced_format.lock().has(Feature::RestorePoints);
         let began_with_points = has_points();
         // Histories are told apart by the time, and moments are by clocks.
         let has_wrong_clocks = has_points() && !may_lose && sim.chance(0.7);
@@ -253,13 +253,16 @@ impl Scene {
         }
     }
 
-    /// One node at a time.
+    /// One release, and one node, at a time.
     pub(super) async fn upgrade(&self) {
-        *self.system.announced_format.lock() = Format::NEWEST;
-        for &node in self.cluster.nodes.iter() {
-            self.cluster.machine(node).kill();
-            self.sim.sleep(ms(500)).await;
-            self.until_healthy().await;
+        let first = *self.system.announced_format.lock();
+        for format in Format::ALL.into_iter().filter(|&it| it > first) {
+            *self.system.announced_format.lock() = format;
+            for &node in self.cluster.nodes.iter() {
+                self.cluster.machine(node).kill();
+                self.sim.sleep(ms(500)).await;
+                self.until_healthy().await;
+            }
         }
         self.sim.host().mark("backups.upgraded");
     }

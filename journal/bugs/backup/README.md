@@ -57,3 +57,13 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A moment that `backup wait` printed had a later write](printed-moment-had-a-later-write.md)
 - [Before format 5, a lease's end in doubt was restored too early](lease-end-in-doubt-restored-early.md)
 - [A child shard was restored from the wrong history of its parent](child-built-from-another-history.md)
+- [A dropped table came back without its last writes](dropped-table-lacked-its-last-writes.md)
+- [A dropped instance came back without its last writes](dropped-instance-lacked-its-last-writes.md)
+- [A lost batch of points hid the last whole one](lost-batch-hid-the-last-whole-point.md)
+- [Pruning deleted an instance that `recover` had brought back](pruning-deleted-a-revived-instance.md)
+- [Points of a lost history hid later moments](lost-finalization-hid-later-moments.md)
+- [A slow clock put a later snapshot into an old moment](slow-clock-put-a-snapshot-into-a-moment.md)
+- [0.7.0 refused its own backup after an upgrade](old-release-refused-its-moments.md)
+- [A table's restore repeated four bugs of imports and other restores](restored-tables-repeated-old-bugs.md)
+- [Many drops at once kept restore points from being taken](many-drops-stopped-points.md)
+- [A cluster's restore overwrote a quota that was set meanwhile](restore-overwrote-a-quota.md)

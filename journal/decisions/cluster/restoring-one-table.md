@@ -55,6 +55,7 @@ The table's record is made with an `Operation` in its notes. Lookups by name ref
 A tester dropped a table and restored it at once. It came back from an older point, without its last writes and without a warning. The drop's point was only in the taker's memory until
 the next `--ship-every`, and was lost for good if that node died. A drop now has its point stored, as `backup wait` does, and the command no longer settles for an earlier point unasked.
 A drop still goes on after a second without one, since an archive that is down must not keep a full disk from being freed.
+That lost writes, so the restore now [goes on to the drop itself](restoring-after-a-drop.md).
 
 ## Measured
 

@@ -49,6 +49,11 @@ impl Users {
         self
     }
 
+    /// Those users then cannot log in by SASL until their passwords are set again.
+    pub fn forget_sealed(&mut self) {
+        self.passwords_mut().for_each(|password| password.sealed_md5 = None);
+    }
+
     /// Passwords that another key has sealed stay so.
     pub fn unseal(&mut self, key: &SealingKey) {
         for password in self.passwords_mut() {

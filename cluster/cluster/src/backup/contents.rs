@@ -168,8 +168,8 @@ impl Contents {
     /// A recovery may take a cluster back to before format 8, and so to moments. Its floor shows that.
     async fn are_moments_newer(&self) -> Result<bool, BackupError> {
         let Some(floor) = self.moments.token_floor() else { return Ok(false) };
-        let last = SavedMap::last_sound(&self.vault).await?;
-        Ok(last.is_some_and(|map| map.token_floor < Some(floor)))
+        let Some(newest) = self.points.newest_map().await else { return Ok(false) };
+        Ok(unless_lost(newest)?.is_some_and(|map| map.token_floor < Some(floor)))
     }
 
     async fn at(&self, time: WallTime) -> Result<Restorable, BackupError> {

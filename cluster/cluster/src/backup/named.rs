@@ -30,7 +30,7 @@ pub enum Named {
 /// What a cluster knows of a name. Its backup may not show that yet.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Fate {
-    /// The ID of the last dataset, or instance's shard, that had it. Old drops of datasets are forgotten.
+    /// The ID of the last dataset, or instance's shard, that had it. Old drops are forgotten.
     last: Option<u32>,
     is_dropped: bool,
 }
@@ -86,29 +86,33 @@ impl Contents {
     /// word of the backup's own cluster.
     pub async fn last(&self, fate: Option<Fate>) -> Result<Restorable, BackupError> {
         let (named, found) = self.named.as_ref().expect("it was narrowed to a name");
-        let doubt = if let Some(number) = found.lost_map {
-            Some(format!("{} is lost, and may have had a later one", SavedMap::name(number)))
-        } else if fate.is_some_and(|it| it.last > Some(found.id)) {
-            Some("a later one had that name, and is in no restore point".into())
-        } else if fate.is_some_and(|it| it.is_dropped && !found.is_dropped) {
-            Some("it was dropped, and the backup has not come that far".into())
-        } else {
-            None
+        let doubt = match found.lost_map {
+            Some(number) => {
+                Some(format!("{} is lost, and may have had a later one", SavedMap::name(number)))
+            }
+            None if fate.is_some_and(|it| it.last > Some(found.id)) => {
+                Some("a later one had that name, and is in no restore point".into())
+            }
+            None => None,
         };
         let (chosen, lack) = match named {
-            _ if !found.is_dropped => (self.choose(Wanted::Latest).await?, None),
+            _ if !found.is_dropped && !fate.is_some_and(|it| it.is_dropped) => {
+                (self.choose(Wanted::Latest).await?, None)
+            }
             Named::Dataset { database, name } => match self.at_drop(database, name, found).await {
                 Ok(chosen) => (chosen, None),
                 Err(why @ BackupError::Unavailable(_)) => return Err(why),
                 Err(why) => {
-                    let lack = format!("its log is not whole up to its drop ({why})");
+                    let lack =
+                        format!("it was dropped, and its log is not whole up to then ({why})");
                     (self.choose(Wanted::Latest).await?, Some(lack))
                 }
             },
             Named::Instance(_) => {
                 let chosen = self.choose(Wanted::Latest).await?;
                 let is_closed = self.is_closed_in(&chosen, LogId(found.id)).await?;
-                let lack = "no whole point is known to be from after its last write";
+                let lack =
+                    "it was dropped, and no whole point is known to be from after its last write";
                 (chosen, (!is_closed).then(|| lack.to_owned()))
             }
         };
@@ -183,7 +187,7 @@ impl Contents {
                 }
             }
         }
-        Err(BackupError::Refused("no point since then has all of its shards".into()))
+        Err(BackupError::Refused("no later point has all of its shards".into()))
     }
 }
 
@@ -209,8 +213,8 @@ impl Backups {
                 let map = self.node.map();
                 let open =
                     map.instances().find(|(_, it, stage)| it.name == *name && stage.is_open());
-                // The map does not say which of the dropped ones were ever opened.
-                (open.map(|(shard, ..)| (shard.0, false)), None)
+                let dropped = map.last_closed_instance(name).map(|shard| shard.0);
+                (open.map(|(shard, ..)| (shard.0, map.shards[&shard].is_closing)), dropped)
             }
         };
         Ok(Some(match present {

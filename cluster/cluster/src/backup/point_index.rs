@@ -89,7 +89,7 @@ impl PointIndex {
                 None => lost_map = Some(number),
             }
             listed.pop_if(|last| *last == number);
-            self.last = number - 1;
+            self.last = number.saturating_sub(1);
         }
     }
 

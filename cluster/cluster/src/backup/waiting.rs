@@ -191,7 +191,7 @@ impl Node {
     }
 
     /// As far as this node has heard.
-    pub(crate) fn takes_points(&self) -> bool {
+    fn takes_points(&self) -> bool {
         let record = PlanRecord::decode(&self.meta().watch(PLAN).borrow());
         self.format().has(Feature::RestorePoints)
             && record.is_ok_and(|it| it.is_some_and(|it| it.plan.is_some()))

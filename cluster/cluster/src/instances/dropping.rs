@@ -1,8 +1,9 @@
 //! Dropping an instance. One write to its shard's record decides that, and each node then deletes
 //! what it holds of the shard, whenever it hears.
 //!
-//! While a backup runs, that write only marks the shard as closing. It is then closed to writes and saved,
-//! and a second write has it deleted. If the command is cut short, the MetaStore's leader does the rest.
+//! For one that has had clients, that write only marks the shard as closing. A running backup then closes it
+//! to writes and saves it, and a second write has it deleted. If the command is cut short, the MetaStore's
+//! leader does the rest.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -53,10 +54,7 @@ impl Node {
         };
         close(self.map().shards.get(&shard).cloned())?;
         let has_clients = self.map().shards.get(&shard).is_some_and(ShardRecord::holds_rows);
-        if has_clients
-            && self.takes_points()
-            && self.format().has(Feature::InstancesCloseBeforeDrops)
-        {
+        if has_clients && self.format().has(Feature::InstancesCloseBeforeDrops) {
             self.amend(Key::Shard(shard), |_, record| close(record)).await?;
         }
         self.finish_drop(shard, &instance.qualified_name).await?;

@@ -47,6 +47,11 @@ impl Dropped {
         Some(self)
     }
 
+    /// As releases before format 8 know it.
+    pub fn without_floor(self) -> Self {
+        Self { floor: 0, ..self }
+    }
+
     /// The last of this name that clients could use, if that is still listed.
     pub fn last_finished(&self, database: &str, name: &str) -> Option<DatasetId> {
         let named = self.latest.iter().filter(|it| it.database == database && it.name == name);

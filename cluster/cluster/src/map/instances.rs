@@ -88,12 +88,24 @@ fn split_address(address: &str) -> Option<(&str, u16)> {
 impl Map {
     /// The latest first.
     pub fn dropped_instances(&self) -> impl Iterator<Item = (LogId, Instance)> {
+        self.dropped_records().filter_map(|(shard, record)| match record.purpose {
+            Purpose::Instance(instance) => Some((shard, instance)),
+            _ => None,
+        })
+    }
+
+    /// The last dropped one of this name that had taken clients. Only drops from format 9 on tell that.
+    pub fn last_closed_instance(&self, name: &str) -> Option<LogId> {
+        let is_it = |record: &ShardRecord| {
+            record.is_closing && matches!(&record.purpose, Purpose::Instance(it) if it.name == name)
+        };
+        self.dropped_records().find(|(_, record)| is_it(record)).map(|(shard, _)| shard)
+    }
+
+    fn dropped_records(&self) -> impl Iterator<Item = (LogId, ShardRecord)> {
         self.dropped_shards.iter().rev().filter_map(|&shard| {
             let register = self.registers.get(&Key::Shard(shard).to_string())?;
-            match from_json::<ShardRecord>(&register.value).ok()?.purpose {
-                Purpose::Instance(instance) => Some((shard, instance)),
-                _ => None,
-            }
+            Some((shard, from_json(&register.value).ok()?))
         })
     }
 

@@ -101,8 +101,10 @@ impl Restore {
             std::thread::sleep(CHECK_PAUSE);
         }
         spinner.finish_and_clear();
-        for obstacle in cluster.call::<Vec<String>>("obstacles", &name)? {
-            eprintln!("Note: {obstacle}.");
+        if !settings.global_indexes.is_empty() {
+            // The table is open by now, whatever becomes of this call.
+            let obstacles = cluster.call::<Vec<String>>("obstacles", &name).unwrap_or_default();
+            obstacles.iter().for_each(|obstacle| eprintln!("Note: {obstacle}."));
         }
         Ok(Restored { table: name, at, point: number, is_at_drop, rows })
     }

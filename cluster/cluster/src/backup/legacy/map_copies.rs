@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use stratum_access::users::Users;
 use stratum_services::backup::legacy::Clock;
 use stratum_services::backup::{Backup, BackupError, Schedule, Vault};
 use stratum_stack::{Format, Replica, WallTime};
@@ -18,7 +19,7 @@ use super::looks::Looks;
 use crate::Purpose;
 use crate::backup::Backups;
 use crate::backup::saved_map::{Layout, SavedMap};
-use crate::map::Key;
+use crate::map::{Dropped, Key};
 
 pub(super) const FOLDER: &str = "map";
 /// Holds the newest copy's number, so that its loss shows.
@@ -262,11 +263,14 @@ impl Backups {
             |it: &Layout| it.shards.values().all(|shard| shard.lineage.split.is_none());
         let Some(layout) = layout.filter(is_settled) else { return Ok(None) };
         // These are read last, so that they cover every dataset that is or was above.
-        let dropped = self.node.read_record(Key::Dropped).await.map_err(unavailable)?;
+        let dropped = self.node.read_record::<Dropped>(Key::Dropped).await.map_err(unavailable)?;
         let mut map = layout.saved(&BTreeSet::new(), self.read_rights().await?);
         let shards_dropped = std::mem::take(&mut map.dropped_shards).len();
         map.shards_dropped = (self.node.format() >= Format::Sixth).then_some(shards_dropped);
-        Ok(Some(SavedMap { dropped: dropped.unwrap_or_default(), ..map }))
+        // The release that began this backup reads every copy, and refuses what format 8 added. Points have that.
+        map.users.iter_mut().for_each(Users::forget_sealed);
+        let (dropped, quotas) = (dropped.unwrap_or_default().without_floor(), Vec::new());
+        Ok(Some(SavedMap { dropped, quotas, has_tls: false, ..map }))
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_layers::points::{Cut, PointId, Stamp};
+use stratum_log::Versioned;
 use stratum_services::backup::Vault;
 use stratum_stack::{Mark, WallTime};
 use stratum_types::{LogId, NodeId};
@@ -15,9 +16,10 @@ use super::numbers::{Number, Numbers};
 use super::orders::{CutOrder, CutReport, Low, Order, Orders, Shipping};
 use crate::Node;
 use crate::backup::saved_map::Layout;
+use crate::map::{Map, RECORDS};
 
-/// The map is read until it is the same twice in a row.
-const MAP_READS_MAX: usize = 5;
+type Registers = BTreeMap<String, Versioned>;
+
 /// A point with a later label would seem to have writes that it lacks.
 const LABEL_DELAY_MAX: Duration = Duration::from_millis(1500);
 
@@ -96,9 +98,13 @@ impl Taker {
         self.follow_map();
         let is_needed = shipping != Shipping::NotYet || !self.is_as_last(&lows);
         self.alerts.answer(point, None);
-        let layout = if is_needed { self.read_map(patience).await.map(Some) } else { Ok(None) };
+        let listed = if is_needed { self.read_map(patience).await } else { Ok(None) };
         self.alerts.answer(point, Some(Stamp::After(point)));
         let (struck, asked_for) = (node.host().now(), node.host().now() - began);
+        let layout = listed.map(|listed| {
+            listed.into_iter().for_each(|registers| self.follow_listing(&registers));
+            self.layout.clone().filter(|_| is_needed)
+        });
         let help = "For how long writes had to ask, each time that this node alerted the others";
         node.host()
             .metrics()
@@ -142,20 +148,26 @@ impl Taker {
         is_same
     }
 
+    fn follow_listing(&mut self, registers: &Registers) {
+        let mut map = Map::default();
+        registers.iter().for_each(|(key, register)| map.absorb(key, register));
+        self.layout = Layout::of(&map).map(Arc::new);
+    }
+
     /// This node's map may have a late change without an earlier one, unless a read then adds nothing.
-    async fn read_map(&mut self, patience: Patience) -> Result<Arc<Layout>, String> {
-        for _ in 0..MAP_READS_MAX {
-            let reading =
-                self.node.host().timeout(patience.for_nodes, self.node.refresh_whole_map());
-            reading
-                .await
-                .map_err(|_| "the MetaStore does not answer")?
-                .map_err(|why| why.to_string())?;
+    /// If it does, this returns all of the map's registers as of one instant.
+    async fn read_map(&mut self, patience: Patience) -> Result<Option<Registers>, String> {
+        let host = self.node.host().clone();
+        let reading = async {
+            self.node.refresh_whole_map().await.map_err(|why| why.to_string())?;
             if self.follow_map() {
-                return Ok(self.layout.clone().expect("it was just compared"));
+                return Ok(None);
             }
-        }
-        Err("the map keeps changing".into())
+            self.node.meta().list(RECORDS).await.map(Some).map_err(|why| why.to_string())
+        };
+        host.timeout(patience.for_nodes, reading)
+            .await
+            .map_err(|_| "the MetaStore does not answer")?
     }
 
     fn is_as_last(&self, lows: &BTreeMap<LogId, Low>) -> bool {

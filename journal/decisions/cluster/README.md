@@ -16,6 +16,7 @@
 - [Backup as rows and log, with the archive as the only record](backup.md) (replaced in part)
 - [Restore points in place of moments](restore-points.md)
 - [Restoring one table into the running cluster](restoring-one-table.md)
+- [Restoring what was dropped](restoring-after-a-drop.md)
 - [Names for etcd's and ZooKeeper's monitoring](names-for-others-monitoring.md)
 - [A backup's objects join only at equal marks](marks-in-backups.md)
 - [Tokens leap to a floor that follows the clock](token-floors.md)

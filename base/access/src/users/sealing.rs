@@ -51,7 +51,9 @@ impl Users {
 
     /// Those users then cannot log in by SASL until their passwords are set again.
     pub fn forget_sealed(&mut self) {
-        self.passwords_mut().for_each(|password| password.sealed_md5 = None);
+        for password in self.passwords_mut().filter(|it| it.sealed_md5.is_some()) {
+            (password.digest_md5, password.sealed_md5) = (Some(Hex::default()), None);
+        }
     }
 
     /// Passwords that another key has sealed stay so.

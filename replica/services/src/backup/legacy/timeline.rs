@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use stratum_stack::{Feature, WallTime};
+use stratum_stack::WallTime;
 use stratum_types::LogId;
 
 use super::doubts::NotedDoubts;
@@ -21,8 +21,6 @@ const DISORDER_MAX: Duration = Duration::from_secs(60);
 
 pub struct Timeline {
     pub(in crate::backup) catalog: Catalog,
-    /// Those whose times can be believed, oldest first.
-    bases: Vec<Base>,
     /// Those of the shipments that are to be believed.
     reaches: Vec<Reach>,
     /// By child, and then by time.
@@ -64,44 +62,14 @@ impl Timeline {
         let forks = forks.into_iter().map(fork).collect();
         let leads = Leads::list(vault, shard).await?;
         let doubts = NotedDoubts::list(vault, shard).await?;
-        let mut timeline = Self { head, head_copy, forks, leads, doubts, ..listed };
-        timeline.leave_out_bases_for_points(vault).await.map(|()| timeline)
-    }
-
-    /// A base that was taken for points is named by one wall clock, so it may have rows from after its
-    /// time. It can pass for a moment's only if the shard had been idle since the last dated round.
-    async fn leave_out_bases_for_points(&mut self, vault: &Vault) -> Result<(), BackupError> {
-        let (shard, mut last_of_span) = (self.catalog.shard, BTreeMap::new());
-        for point in self.reaches().filter(|it| it.time > WallTime::default()).map(Reach::point) {
-            let last = last_of_span.entry(point.span).or_insert(point);
-            *last = point.max(*last);
-        }
-        let is_at_end = |base: &Base| last_of_span.get(&base.point.span) == Some(&base.point);
-        let doubtful = Vec::from_iter(self.bases.iter().copied().filter(is_at_end));
-        for base in doubtful {
-            match vault.shard_format(&base.part_name(shard, 0)).await {
-                Err(why @ BackupError::Unavailable(_)) => return Err(why),
-                Ok(format) if !format.has(Feature::RestorePoints) => {}
-                _ => self.bases.retain(|&it| it != base),
-            }
-        }
-        Ok(())
+        Ok(Self { head, head_copy, forks, leads, doubts, ..listed })
     }
 
     fn of(catalog: Catalog) -> Self {
         let reaches = believed_reaches(&catalog.shipments);
         let head = Err(BackupError::Incomplete(Reach::name(catalog.shard)));
         let (forks, head_copy, leads, doubts) = Default::default();
-        Self {
-            bases: catalog.bases.clone(),
-            catalog,
-            reaches,
-            forks,
-            head,
-            head_copy,
-            leads,
-            doubts,
-        }
+        Self { catalog, reaches, forks, head, head_copy, leads, doubts }
     }
 
     /// The moments to which the shard can be restored: a window for each base, in order.
@@ -109,9 +77,19 @@ impl Timeline {
         let window = |&base: &Base| {
             let run = self.catalog.run(base.point);
             let reached = self.reaches().filter(|reach| run.contains(reach.point()));
-            Some(base.time..=reached.map(|reach| reach.time).max()?)
+            Some(self.first_moment_of(base)..=reached.map(|reach| reach.time).max()?)
         };
-        self.bases.iter().filter_map(window).filter(|window| !window.is_empty()).collect()
+        self.catalog.bases.iter().filter_map(window).filter(|window| !window.is_empty()).collect()
+    }
+
+    /// A base that was taken for points is named by one wall clock, so it may have rows from after its time.
+    /// It can pass for a moment's only where the dated log ends. There it counts from when that was shipped.
+    fn first_moment_of(&self, base: Base) -> WallTime {
+        let is_dated = |it: &&Shipment| it.reach.time > WallTime::default() && it.from < it.end();
+        let mut of_span =
+            self.catalog.shipments.iter().rev().filter(|it| it.from.span == base.point.span);
+        let last = of_span.find(is_dated).filter(|it| it.end() == base.point);
+        last.map_or(base.time, |it| it.reach.time.max(base.time))
     }
 
     pub fn has_snapshot(&self) -> bool {
@@ -140,7 +118,8 @@ impl Timeline {
     pub fn recipe(&self, time: WallTime) -> Result<Recipe, BackupError> {
         // The latest base may be of a history that had been lost by then.
         let mut first_error = None;
-        for &base in self.bases.iter().rev().filter(|base| base.time <= time) {
+        for &base in self.catalog.bases.iter().rev().filter(|&&it| self.first_moment_of(it) <= time)
+        {
             match self.recipe_from(base, time) {
                 Ok(recipe) => return Ok(recipe),
                 Err(why) => _ = first_error.get_or_insert(why),
@@ -156,7 +135,7 @@ impl Timeline {
 
     /// The recipe that had this [reach](Self::reach_for), whatever has been shipped since.
     pub fn recipe_up_to(&self, end: Reach) -> Result<Recipe, BackupError> {
-        let bases = self.bases.iter().copied().filter(|it| it.point <= end.point());
+        let bases = self.catalog.bases.iter().copied().filter(|it| it.point <= end.point());
         let shipments = self.catalog.shipments.iter().copied().filter(|it| it.end() <= end.point());
         let earlier = Self::of(Catalog {
             bases: bases.collect(),

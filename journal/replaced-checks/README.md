@@ -69,3 +69,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [A gateway was restarted before its quota's count was stored](a-quota-that-was-not-yet-stored.md)
 - [The witness took a habit of etcd's client for a repeated event](a-resumed-watch-from-now.md)
 - [A test's ZooKeeper wrote past its log's padding](a-zookeeper-that-overran-its-padding.md)
+- [Scripts that upgraded 0.7.0 node by node](upgrades-from-070.md)

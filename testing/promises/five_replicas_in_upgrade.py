@@ -2,8 +2,9 @@
 """F9: a large cluster that is upgraded gets five replicas on nodes of their own, gently, and only once every node is upgraded.
 
 OLD (the program of 97c10ed1) founds 100 nodes in three zones, so the namespace has ten replicas beside the MetaStore and tables.
-Sessions and writers call each of those. Nothing may move while one node is old. Afterwards replicas must go one at a time, no session
-may expire, and no write may take effect unanswered. At last all nodes restart, though their seeds are no longer the MetaStore.
+Sessions and writers call each of those. All but a dead one are stopped and upgraded. Nothing may move while that one is old.
+Afterwards replicas must go one at a time, no session may expire, and no write may take effect unanswered.
+At last all nodes restart, though their seeds are no longer the MetaStore.
 With EXPLICIT=1 an operator has asked for nine replicas, which must stay.
 """
 import os
@@ -14,6 +15,7 @@ from common import SMALL, STRATUM, Cluster, Load, await_health, clusters, need, 
 from lib.counted_writers import CountedWriters
 from lib.live_sessions import LiveSession
 
+OLD_RELEASE = "97c10ed1"
 BALANCE_AFTER_SECONDS, SESSIONS = 6, 200
 KEPT = 9 if os.environ.get("EXPLICIT") else 5
 
@@ -44,10 +46,8 @@ if KEPT != 5:
     cluster.must("shard", "replicas", "s1", KEPT)
 before, servers = replicas(), status()["shards"][0]["log_servers"]
 last = next(node for node in reversed(cluster.nodes) if node.id not in before)
-for node in cluster.nodes:
-    if node is not last:
-        restart(node, STRATUM)
-        await_health(cluster, node)
+cluster.kill(last)
+cluster.upgrade_at_once(*(node for node in cluster.nodes if node is not last))
 time.sleep(2 * BALANCE_AFTER_SECONDS)
 problems = [replicas() != before and f"while {last} was old, the replicas went from {before} to {replicas()}"]
 

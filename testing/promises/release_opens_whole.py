@@ -10,8 +10,10 @@ import json
 import os
 import re
 import signal
+import subprocess
 import sys
 import time
+from pathlib import Path
 from urllib.parse import quote
 
 from common import STRATUM, Cluster, clusters, in_background, need, say, sh, verdict, wait_for, wire
@@ -138,10 +140,14 @@ cluster.must("instance", "restore", "staging", f"{backup}-old", "--at", moment, 
 problems.append(look(cluster, staging=23795)["staging"] != before["staging"] and "a restored instance differs")
 problems.append(cluster.cli("shard", "verify")[0] != 0 and "the replicas differ")
 is_running = False
+secret = need(re.search(r'^secret = "(.*)"', Path(cluster.dir, "n1.toml").read_text(), re.MULTILINE), "the config has no secret")[1]
 cluster.shut_down()
 
 restored = Cluster(tune=TUNE, command=("restore", f"{backup}-old", "--at", moment), env=LOGIN)
 need(wait_for(lambda: not restored.unhealthy(), 60), "the restored cluster is not healthy")
+# docs/backup.md: a cluster with another secret needs the old one for SASL.
+unsealing = subprocess.run([STRATUM, "access", "--cluster", restored.json, "unseal"], input=secret, env=restored.env, capture_output=True, text=True)
+need(unsealing.returncode == 0, f"`access unseal` failed: {unsealing.stderr}")
 compare(before, look(restored), "after a restore")
 for wave in (2, 3, 4):
     write_rows(restored, wave)

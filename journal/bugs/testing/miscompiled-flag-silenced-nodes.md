@@ -36,3 +36,20 @@ The flag is set in a branch. The sync's thread also no longer runs control tasks
 ## Other places
 We emitted the optimised MIR of the program's 24 crates, and looked for a `bool` that is read and never set. That finds the example above, and nothing in the program.
 The libraries were not searched, and no test guards against a new such place.
+
+## The pass is now off
+The customer's list asked for every build to be safe from this, libraries included, and found that 1.96.0 has the bug too.
+
+| option | why, or why not |
+| --- | --- |
+| Pin another compiler | No stable release that we could get compiles the example rightly, and the project needs 1.95. |
+| Search the libraries' MIR | It would have to be repeated at each change of a dependency, and finds only the shapes that we thought of. |
+| `opt-level = 1`, or an incremental build | Those only stop the inlining that exposes this one shape, and cost speed. |
+| **`-Zmir-enable-passes=-SimplifyComparisonIntegral` for every crate** | It removes the cause. It takes `RUSTC_BOOTSTRAP=1`, which `.cargo/config.toml` sets. |
+
+Cargo drops that file's flags if `RUSTFLAGS` is set, and `cargo install --git` never reads it. Our own `scripts/build-guided`, which makes the releases, set `RUSTFLAGS`, and would have lost the flag in silence.
+So `stratum/node/build.rs` compiles and runs the example with the build's passes, and stops the build if it is wrong. That tests the compiler and not its version, so a mended one needs no flag.
+`stratum/node/tests/compiler.rs` runs the same example as a test. It fails without the flag.
+
+What it costs: `cargo install --git` and an outside workspace need two variables. The standard library comes compiled, so only its generic and inlined code is built anew, from MIR that has been through the pass. We did not search that.
+A program that uses only the Rust client is not stopped, since that would force an unstable option on every user of a small library.

@@ -41,3 +41,4 @@
 - [What 400 servers showed of placement, and a restart of all](placement-and-restarts-at-full-size.md)
 - [Packages, names, probes and removing nodes](deploying.md)
 - [Leaders leave crowded machines, and clients leave lost leaders](leaders-leave-crowded-machines.md)
+- [The ground for format 9](ground-for-format-9.md)

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""Under the last release (named by OLD), a `join` to a cluster of one fails, and leaves its name on the map. After the upgrade that cluster
+"""Under 0.7.0 (named by OLD), a `join` to a cluster of one fails, and leaves its name on the map. After the upgrade that cluster
 grows without `allow-growth`, so nothing is noted. An image of its first node from after the upgrade then serves old rows, and loses writes.
 
 CHANGELOG.md: a cluster of one takes more nodes only after `stratum node allow-growth`. `check_may_grow` lets any map with a second name pass.
@@ -17,6 +17,7 @@ from lib.first_node import start_after_reboot
 from lib.log_faults import CONTROL
 from lib.ops_cluster import grow, row, value
 
+OLD_RELEASE = "97c10ed1"
 OLD = lib.cluster.STRATUM = os.path.abspath(need(os.environ.get("OLD"), "OLD names no program"))
 cluster = Cluster(nodes=1)
 lib.cluster.STRATUM = STRATUM

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""The last release (named by OLD) admits a second node to a cluster of one, but its data folder is unusable, so it first runs after the upgrade.
+"""Release 0.7.0 (named by OLD) admits a second node to a cluster of one, but its data folder is unusable, so it first runs after the upgrade.
 
 CHANGELOG.md: a cluster of one takes more nodes only after `stratum node allow-growth`. Its name on the map is no such leave.
 """
@@ -10,6 +10,7 @@ from pathlib import Path
 import lib.cluster
 from lib import STRATUM, Cluster, need, verdict, wait_for
 
+OLD_RELEASE = "97c10ed1"
 OLD = lib.cluster.STRATUM = os.path.abspath(need(os.environ.get("OLD"), "OLD names no program"))
 cluster = Cluster(nodes=1)
 lib.cluster.STRATUM = STRATUM

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""The last release (named by OLD) founds a cluster of one, with a ZooKeeper session that has a persistent watch. It is upgraded.
+"""Release 0.7.0 (named by OLD) founds a cluster of one, with a ZooKeeper session that has a persistent watch. It is upgraded.
 
 It must start by itself after a reboot, and keep the session and its watch. It must take a second node only after `node allow-growth`.
 """
@@ -12,6 +12,7 @@ from lib.first_node import start_after_reboot
 from lib.ops_cluster import grow
 from lib.wire import ADD_WATCH, SET_WATCHES2, i32, set_watches2, string
 
+OLD_RELEASE = "97c10ed1"
 lib.cluster.STRATUM = os.path.abspath(need(os.environ.get("OLD"), "OLD names no program"))
 cluster = Cluster(nodes=1)
 lib.cluster.STRATUM = STRATUM

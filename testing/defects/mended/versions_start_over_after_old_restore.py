@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""The last release (named by OLD) restores a cluster, which raises its versions, and drops a table. After the upgrade the table is made again.
+"""Release 0.7.0 (named by OLD) restores a cluster, which raises its versions, and drops a table. After the upgrade the table is made again.
 
 Its versions must begin above the old one's. Those of a restore that follows must be above them in turn.
 """
@@ -11,6 +11,7 @@ from lib import STRATUM, Cluster, need, verdict, wait_for
 from lib.backups import start_backup
 from lib.ops_cluster import row
 
+OLD_RELEASE = "97c10ed1"
 lib.cluster.STRATUM = os.path.abspath(need(os.environ.get("OLD"), "OLD names no program"))
 first = Cluster(nodes=1)
 first.must("table", "create", "t")

@@ -7,6 +7,7 @@ give the old value, or confirm a renewal of the etcd lease that has ended.
 
 Under the default settings that must hold even if every clock stops. Leases are then switched on, and it must hold for as long as
 one clock runs on: all do, or only CLOCK_MONOTONIC stops, as when Linux suspends, or only the wall clock shows the pause.
+FREEZE_LEASEHOLDER=1 stops all clocks with leases on, which is a known issue.
 """
 import os
 import signal
@@ -106,6 +107,8 @@ for node in cluster.nodes:
 need(wait_for(lambda: not cluster.unhealthy(), 30), f"the nodes do not start: {cluster.nodes[0].last_words()}")
 by_default = stale_reads("with all clocks stopped", True, True, True, has_leases=False)
 cluster.must("layer", "enable", "lease")
+if os.environ.get("FREEZE_LEASEHOLDER"):
+    verdict([stale_reads("with a lease and all clocks stopped", True, True, True)], "no read was stale")
 verdict([by_default,
          stale_reads("with a lease and running clocks", False, False, False),
          stale_reads("with a lease, as a suspended machine", True, False, False),

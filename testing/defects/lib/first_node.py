@@ -2,7 +2,8 @@
 import os
 import time
 
-from lib import Cluster, need, say, verdict, wait_for
+from lib import STRATUM, Cluster, need, say, verdict, wait_for
+from lib import cluster as clusters
 from lib.cluster import Node
 from lib.ops_cluster import grow, row, value
 
@@ -13,12 +14,18 @@ def start_after_reboot(node: Node) -> None:
     node.start()
 
 
-def judge_first_node_put_back(reboots: bool) -> None:
-    cluster = Cluster(nodes=1, command=("up", "--may-grow"))
+def judge_first_node_put_back(reboots: bool, founder: str | None = None) -> None:
+    """A `founder` is an earlier release, which knew no `--may-grow`. The copy is from before its upgrade."""
+    clusters.STRATUM = founder or STRATUM
+    cluster = Cluster(nodes=1, command=("up",) if founder else ("up", "--may-grow"))
+    clusters.STRATUM = STRATUM
     first, copy = cluster.nodes[0], f"{cluster.root}/copy"
     cluster.ok("PUT", "/v1/tables/t")
     cluster.ok("PUT", row(0), {"v": "old"})
     first.copy_data(copy)
+    if founder:
+        cluster.upgrade_at_once(first)
+        cluster.must("node", "allow-growth")
     grow(cluster)
     others = cluster.nodes[1:]
     cluster.ok("PUT", row(0), {"v": "new"})

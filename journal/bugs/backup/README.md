@@ -67,3 +67,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A table's restore repeated four bugs of imports and other restores](restored-tables-repeated-old-bugs.md)
 - [Many drops at once kept restore points from being taken](many-drops-stopped-points.md)
 - [A cluster's restore overwrote a quota that was set meanwhile](restore-overwrote-a-quota.md)
+- [A restore failed after a second of throttling](builder-gave-up-at-throttling.md)

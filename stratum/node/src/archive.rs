@@ -150,6 +150,10 @@ impl Archive for Objects {
     async fn delete(&self, name: &str) -> Result<(), String> {
         self.run(name, async |store, path| store.delete(&path).await).await.map(drop)
     }
+
+    fn be_patient(&self) {
+        self.has_answered.store(true, Relaxed);
+    }
 }
 
 /// S3's refusals quote the request, key and token included. Only their code is kept.

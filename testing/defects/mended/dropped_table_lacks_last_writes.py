@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """A dropped table must come back with every write that was acknowledged, or `table restore` must say that it cannot, and ask.
 
-Tables are dropped while clients write to them, while the archive is away, after a split whose points the archive has lost, and after
+Tables are dropped while clients write to them, while the archive is away, after a split and a new index whose points the archive has lost, and after
 the backup was stopped. In the first three the archive comes to have the log, so the restore must succeed. Each is restored at once.
 """
 import itertools
@@ -81,13 +81,14 @@ def after_unseen_split():
     kept = set(Path(folder, "points").iterdir())
     cluster.must("shard", "split", "s2")
     acknowledged |= write("split", [f"q{k}" for k in range(40)])
+    cluster.must("table", "index", "split", "v")
     drop("split")
     cluster.must("backup", "wait")
     lost = set(Path(folder, "points").iterdir()) - kept
     cluster.must("backup", "wait")
     for batch in lost:
         batch.unlink()
-    return lack("split", acknowledged)
+    return lack("split", acknowledged) or (not cluster.ok("GET", "/v1/tables/split")["indexes"] and "split came back without its index")
 
 
 def after_backup_has_stopped():

@@ -264,7 +264,9 @@ impl Backups {
         let Rebuild { source, time, shard, start, floor, datasets, saved_shard, mark, is_behind } =
             rebuild;
         let replica = self.node.replica_to_fill(shard).await?;
-        let vault = Vault::find(self.archive(&source)?).await?;
+        let archive = self.archive(&source)?;
+        archive.be_patient();
+        let vault = Vault::find(archive).await?;
         let mut recipe = match (saved_shard.unwrap_or(shard), mark) {
             (saved, Some(mark)) => Catalogs::new(vault.clone()).recipe(saved, mark).await?,
             (saved, None) => legacy::recipe(&vault, saved, time).await?,

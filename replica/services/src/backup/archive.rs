@@ -20,6 +20,9 @@ pub trait Archive: Send + Sync {
 
     /// Succeeds if there is no such object.
     async fn delete(&self, name: &str) -> Result<(), String>;
+
+    /// Another node has had answers from this place, so one that fails is worth waiting for from the start.
+    fn be_patient(&self) {}
 }
 
 /// For tests and simulations.

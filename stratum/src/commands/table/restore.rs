@@ -12,7 +12,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stratum_cluster::backup::{Named, Restorable, Source};
-use stratum_stack::{Database, Dataset, DatasetId};
+use stratum_stack::{Configuration, Database, Dataset, DatasetId};
 use stratum_table::{SavedRow, Table};
 use stratum_types::wire;
 
@@ -78,7 +78,7 @@ impl Restore {
                 self.table
             )
         })?;
-        let settings = saved.settings::<Table>()?;
+        let mut settings = saved.settings::<Table>()?;
         let is_at_drop = point.dropped.is_some();
         let until = if is_at_drop { "its drop, after " } else { "" };
         let what = format!("a restore of {:?} as of {until}{at}, point {number}", self.table);
@@ -91,7 +91,12 @@ impl Restore {
                 temporary::remove_when_interrupted(folder.path(), ADVICE)?;
                 let table = cluster.begin(self.shards.unwrap_or(0), what, point.source())?;
                 let copying = cluster.copy(table, (&point, saved), folder.path(), extension);
-                (table, Some(copying.map_err(|why| cluster.give_up(table, why))?))
+                let (rows, newest) = copying.map_err(|why| cluster.give_up(table, why))?;
+                // A drop bears the last settings, if there were any. They may be newer than the point's.
+                if newest.is_dropped && !newest.settings.is_empty() {
+                    settings = newest.settings::<Table>()?;
+                }
+                (table, Some(rows))
             }
         };
         let spinner = ProgressBar::new_spinner().with_message("building its indexes");
@@ -152,23 +157,25 @@ impl Cluster<'_> {
         beginning.with_context(|| format!("cannot make the table {:?}", self.name))
     }
 
-    /// Returns the number of rows.
+    /// Returns the number of rows, and the newest configuration that their shards had.
     fn copy(
         &mut self,
         table: DatasetId,
         (point, saved): (&Restorable, &Dataset),
         folder: &Path,
         extension: &impl Extension,
-    ) -> anyhow::Result<u64> {
+    ) -> anyhow::Result<(u64, Configuration)> {
         let runtime = runtime()?;
         let replicas = runtime.block_on(OfflineReplicas::in_folder(folder, extension))?;
         let mut export = point.export(saved, replicas);
         let bar = progress_bar(export.shards_left());
         let (mut batch, mut bytes, mut count) = (Vec::new(), 0, 0);
+        let mut newest = Configuration::default();
         while let Some((replica, ranges)) =
             runtime.block_on(export.next_shard()).context("cannot replay a shard under TMPDIR")?
         {
             let view = replica.as_ref().view_of(Table::NAME)?;
+            newest = newest.max(view.configuration(saved.id)?);
             for hashes in ranges {
                 SavedRow::read_all(&view, saved.id, &hashes, |row| {
                     (bytes, count) = (bytes + row.bytes(), count + 1);
@@ -184,7 +191,7 @@ impl Cluster<'_> {
             bar.inc(1);
             bar.set_length(bar.position() + export.shards_left() as u64);
         }
-        self.call::<()>("load", &(table, batch)).map(|()| count)
+        self.call::<()>("load", &(table, batch)).map(|()| (count, newest))
     }
 
     fn give_up(&mut self, table: DatasetId, why: anyhow::Error) -> anyhow::Error {

@@ -68,3 +68,6 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Many drops at once kept restore points from being taken](many-drops-stopped-points.md)
 - [A cluster's restore overwrote a quota that was set meanwhile](restore-overwrote-a-quota.md)
 - [A restore failed after a second of throttling](builder-gave-up-at-throttling.md)
+- [The log that was kept for the archive filled the disks](kept-log-filled-the-disks.md)
+- [A snapshot on its way kept a dropped table's space](snapshot-kept-a-dropped-tables-space.md)
+- [Restores took no notice of room](restores-ignored-room.md)

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use stratum_stack::{Context, Fault, Freed, Roles, Service};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 /// The whole store is rewritten, so that is done only for at least one part of it in this many.
 const WORTHWHILE: u64 = 8;
@@ -22,11 +22,33 @@ pub struct Reclaim {
     freed: AtomicU64,
     asked: Notify,
     is_at_work: AtomicBool,
+    long_views: LongViews,
+}
+
+/// Counts the views of a store that are kept for minutes. Clones share the count.
+#[derive(Clone, Default)]
+pub struct LongViews(watch::Sender<()>);
+
+/// It counts until it is dropped. What was deleted meanwhile is then reclaimed again.
+#[derive(Clone)]
+pub struct LongView {
+    _counted: watch::Receiver<()>,
+}
+
+impl LongViews {
+    pub fn add(&self) -> LongView {
+        LongView { _counted: self.0.subscribe() }
+    }
 }
 
 impl Reclaim {
     pub fn new(context: Context<Self>) -> Self {
-        Self { context, freed: AtomicU64::new(0), asked: Notify::new(), is_at_work: false.into() }
+        let (freed, asked, is_at_work, long_views) = Default::default();
+        Self { context, freed, asked, is_at_work, long_views }
+    }
+
+    pub fn long_views(&self) -> LongViews {
+        self.long_views.clone()
     }
 
     /// Whether the store is about to shrink.
@@ -97,12 +119,18 @@ impl Service for Reclaim {
         // Once, so that a store which it does not help is not rewritten for ever.
         let mut wants_rewriting = store.wants_rewriting();
         let mut shortage = self.context.quota().budget().shortage();
+        // What was freed before the last compactions, if a long view may have kept that.
+        let mut kept = None;
         loop {
             let is_short = *shortage.borrow_and_update();
             tokio::select! {
                 biased;
                 () = self.asked.notified() => {}
                 _ = shortage.changed() => {}
+                () = self.long_views.0.closed(), if kept.is_some() => {
+                    self.freed.fetch_add(kept.take().unwrap_or(0), Relaxed);
+                    deletions_reclaimed = None;
+                }
                 () = async { host.sleep(PAUSE).await }, if is_short || wants_rewriting => {}
             }
             let (freed, deletions) = (self.freed.load(Relaxed), Some(store.deletions()));
@@ -115,12 +143,15 @@ impl Service for Reclaim {
             let began = host.now();
             (deletions_reclaimed, wants_rewriting) = (deletions, false);
             self.freed.fetch_sub(freed, Relaxed);
+            if !self.long_views.0.is_closed() {
+                *kept.get_or_insert(0) += freed;
+            }
             self.is_at_work.store(true, Relaxed);
             if is_worthwhile {
                 self.set_marker(true).await;
             }
             match self.reclaim().await {
-                Ok(()) if self.is_worthwhile(self.freed.load(Relaxed)) => {}
+                Ok(()) if self.is_worthwhile(self.freed.load(Relaxed) + kept.unwrap_or(0)) => {}
                 Ok(()) => self.set_marker(false).await,
                 Err(fault) => self.context.report(fault),
             }

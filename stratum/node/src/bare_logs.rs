@@ -58,6 +58,6 @@ fn translate(error: AdminError) -> Status {
     match error {
         AdminError::NotFound(why) => Status::not_found(why),
         AdminError::Invalid(why) => Status::invalid_argument(why),
-        AdminError::Unavailable(why) => Status::unavailable(why),
+        AdminError::Unavailable(why) | AdminError::NoRoom(why) => Status::unavailable(why),
     }
 }

@@ -161,7 +161,7 @@ impl IntoResponse for Refusal {
         let code = match self.0 {
             AdminError::NotFound(_) => StatusCode::NOT_FOUND,
             AdminError::Invalid(_) => StatusCode::BAD_REQUEST,
-            AdminError::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+            AdminError::Unavailable(_) | AdminError::NoRoom(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
         (code, format!("{}\n", self.0)).into_response()
     }

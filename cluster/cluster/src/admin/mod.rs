@@ -52,6 +52,9 @@ pub enum AdminError {
     Invalid(String),
     #[error("{0}")]
     Unavailable(String),
+    /// This node's disk is too small for it, and another's may not be.
+    #[error("{0}")]
+    NoRoom(String),
 }
 
 pub(crate) fn unavailable(why: impl ToString) -> AdminError {

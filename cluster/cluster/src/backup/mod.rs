@@ -39,6 +39,7 @@ use stratum_log::MetaStore;
 use stratum_services::backup::{
     Archive, Backup, BackupError, BackupId, FindOrigin, Job, Origin, Schedule, Vault,
 };
+use stratum_services::reclaim::Reclaim;
 use stratum_stack::{Mark, Replica};
 use stratum_types::LogId;
 
@@ -176,6 +177,9 @@ impl Backups {
             let job = job(&replica);
             legacy::poll_for(&replica, job.as_ref());
             if let Some(service) = replica.service::<Backup>() {
+                if let Some(reclaim) = replica.service::<Reclaim>() {
+                    service.set_long_views(reclaim.long_views());
+                }
                 service.assign(job);
             }
             if let Some(layer) = replica.layer::<Points>() {

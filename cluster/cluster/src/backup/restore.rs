@@ -272,12 +272,14 @@ impl Backups {
             (saved, None) => legacy::recipe(&vault, saved, time).await?,
         };
         recipe.is_behind = is_behind;
+        let building =
+            async { Ok(recipe.restore(&vault, &replica, start, floor, datasets).await?) };
         tokio::select! {
             biased;
             () = self.node.until_map(|map| map.dropped_shards.contains(&shard)) => {
                 return Err(unavailable(format!("{shard} was dropped meanwhile")));
             }
-            restored = recipe.restore(&vault, &replica, start, floor, datasets) => restored?,
+            built = self.node.build_within_room(&replica, start, building) => built?,
         }
         self.check_children(&replica, mark.is_some()).await
     }

@@ -16,6 +16,7 @@ use super::objects::{Base, Point};
 use super::shipper::Progress;
 use super::vault::is_there;
 use super::{Backup, BackupError, Job, RETRY_PAUSE};
+use crate::reclaim::LongView;
 
 const PART_BYTES_MAX: usize = 8 << 20;
 /// So a base takes 64 MB a second at most from the shard's own work.
@@ -34,6 +35,7 @@ pub(super) type Rows = Vec<(Bytes, Bytes)>;
 pub(super) struct Upload {
     pub base: Base,
     view: View,
+    counted: LongView,
     parts: u64,
     next_key: Option<Bytes>,
     advanced: Instant,
@@ -105,9 +107,10 @@ impl Backup {
         let upload = match interrupted {
             Some(upload) => upload,
             None => {
+                let counted = self.long_views.lock().add();
                 let (base, view) = self.audited_view(job, span).await?;
                 let (next_key, advanced) = (Some(Bytes::new()), self.context.host().now());
-                Upload { base, view, parts: 0, next_key, advanced }
+                Upload { base, view, counted, parts: 0, next_key, advanced }
             }
         };
         let base = upload.base;
@@ -157,7 +160,7 @@ impl Backup {
     /// Returns how many parts they make.
     async fn ship_rows(&self, job: &Job, upload: Upload) -> Result<u64, BackupError> {
         let host = self.context.host();
-        let Upload { base, view, mut parts, mut next_key, .. } = upload;
+        let Upload { base, view, counted, mut parts, mut next_key, .. } = upload;
         while let Some(from) = next_key {
             let (began, name) = (host.now(), base.part_name(job.shard, parts));
             let (source, format, vault) = (view.clone(), view.format(), job.vault.clone());
@@ -170,8 +173,9 @@ impl Backup {
             })?;
             job.vault.put_sealed(&name, object).await?;
             (parts, next_key) = (parts + 1, next.clone());
-            let (view, advanced) = (view.clone(), host.now());
-            *self.upload.lock() = Some(Upload { base, view, parts, next_key: next, advanced });
+            let (view, counted, advanced) = (view.clone(), counted.clone(), host.now());
+            *self.upload.lock() =
+                Some(Upload { base, view, counted, parts, next_key: next, advanced });
             host.sleep_until(began + PART_TIME_MIN).await;
         }
         Ok(parts)

@@ -39,6 +39,7 @@ pub use self::objects::{End, Origin};
 pub use self::restore::Recipe;
 use self::resuming::just_before;
 pub use self::vault::{BackupError, BackupId, Vault};
+use crate::reclaim::LongViews;
 
 /// How soon a replica notices that it has come to lead, or has ceased to.
 const TICK: Duration = Duration::from_millis(250);
@@ -102,6 +103,8 @@ pub struct Backup {
     unfinished: Mutex<BTreeMap<objects::Base, Instant>>,
     /// From where the next try goes on, if this one fails.
     upload: Mutex<Option<bases::Upload>>,
+    /// An upload's view is counted among these.
+    long_views: Mutex<LongViews>,
     /// When the next restore point should be in the archive, if the backup takes them, and how late it is by then.
     points_due: Mutex<Option<(Instant, Duration)>>,
     hurried: Arc<Notify>,
@@ -121,6 +124,7 @@ impl Backup {
             held_up,
             unfinished,
             upload,
+            long_views: Mutex::default(),
             points_due,
             hurried,
             is_awaited,
@@ -165,6 +169,11 @@ impl Backup {
 
     pub fn failures(&self) -> Counter {
         self.context.metrics().counter("backup_failures", "Backup steps that failed")
+    }
+
+    /// Those of this replica's [`Reclaim`](crate::reclaim::Reclaim).
+    pub fn set_long_views(&self, long_views: LongViews) {
+        *self.long_views.lock() = long_views;
     }
 
     /// Replaces the job. Without one, the service does nothing at all.

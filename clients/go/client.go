@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
 
@@ -91,6 +92,14 @@ func (c *Client) Table(name string) *Table {
 	return &Table{client: c, name: name, routes: known.(*routes)}
 }
 
+// checkOwns refuses a table of another client, which may be of another cluster. A transaction goes to one.
+func (c *Client) checkOwns(table *Table) error {
+	if table.client != c {
+		return fmt.Errorf("%w: a transaction's tables must be of the client that runs it", ErrInvalid)
+	}
+	return nil
+}
+
 // unary is a method of the generated client, such as pb.TableStoreClient.Routes.
 type unary[Request, Response any] func(pb.TableStoreClient, context.Context, Request, ...grpc.CallOption) (Response, error)
 
@@ -113,13 +122,15 @@ func askWith[Request proto.Message, Response any](r *retry, method unary[Request
 		node := r.client.nodes.pick(r.preferred, r.tried)
 		ctx, cancel := context.WithDeadline(r.ctx, r.attemptDeadline())
 		var reached peer.Peer
-		response, err := method(node.stub, ctx, request, grpc.Peer(&reached))
+		var trailer metadata.MD
+		response, err := method(node.stub, r.client.nodes.cluster.named(ctx), request, grpc.Peer(&reached), grpc.Trailer(&trailer))
 		cancel()
 		if err == nil {
 			return response, nil
 		}
 		failure := failureOf(err)
-		if failure.Code == pb.Code_CODE_OUTCOME_UNKNOWN {
+		// gRPC itself says that a stream which was reset is overloaded, but only a node sends a trailer.
+		if failure.Code == pb.Code_CODE_OUTCOME_UNKNOWN || failure.Code == pb.Code_CODE_OVERLOADED && len(trailer) == 0 {
 			failure = lost(reached.Addr != nil, failure.Message)
 			node.small.probe()
 		}

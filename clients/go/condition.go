@@ -17,32 +17,32 @@ type Condition struct {
 
 // Equal holds if the column has this value.
 func Equal(column string, value any) Condition {
-	return Condition{column, pb.Condition_TEST_EQUAL, value}
+	return Condition{column, pb.Condition_TEST_EQUAL, copyOf(value)}
 }
 
 // NotEqual holds if the column has another value of this kind.
 func NotEqual(column string, value any) Condition {
-	return Condition{column, pb.Condition_TEST_NOT_EQUAL, value}
+	return Condition{column, pb.Condition_TEST_NOT_EQUAL, copyOf(value)}
 }
 
 // Less holds if the column is less than the value.
 func Less(column string, value any) Condition {
-	return Condition{column, pb.Condition_TEST_LESS, value}
+	return Condition{column, pb.Condition_TEST_LESS, copyOf(value)}
 }
 
 // AtMost holds if the column is less than the value, or equal to it.
 func AtMost(column string, value any) Condition {
-	return Condition{column, pb.Condition_TEST_AT_MOST, value}
+	return Condition{column, pb.Condition_TEST_AT_MOST, copyOf(value)}
 }
 
 // Greater holds if the column is greater than the value.
 func Greater(column string, value any) Condition {
-	return Condition{column, pb.Condition_TEST_GREATER, value}
+	return Condition{column, pb.Condition_TEST_GREATER, copyOf(value)}
 }
 
 // AtLeast holds if the column is greater than the value, or equal to it.
 func AtLeast(column string, value any) Condition {
-	return Condition{column, pb.Condition_TEST_AT_LEAST, value}
+	return Condition{column, pb.Condition_TEST_AT_LEAST, copyOf(value)}
 }
 
 // Absent holds if the row lacks the column, or there is no row.

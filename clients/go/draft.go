@@ -1,6 +1,7 @@
 package stratum
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,10 +14,13 @@ const conflictPauseMax = 250 * time.Millisecond
 
 // A Draft is one run of the body of [Client.Transaction]. It is not safe for concurrent use.
 type Draft struct {
-	ctx  context.Context
-	read map[rowName]Row
+	ctx    context.Context
+	client *Client
+	read   map[rowName]Row
 	// checks has a mutation for each row that was read, which holds if the row is still so.
 	checks, writes Transaction
+	// failedGets counts those that met, say, a missing table. The body has seen that, too.
+	failedGets int
 }
 
 type rowName struct {
@@ -27,11 +31,15 @@ type rowName struct {
 // Get is like [Table.Get]. It does not show this run's own writes. Rows may be from different instants,
 // but then the run does not count.
 func (d *Draft) Get(table *Table, partition, sort string) (Row, error) {
+	if err := d.client.checkOwns(table); err != nil {
+		return Row{}, err
+	}
 	name := rowName{table.name, Key{partition, sort}}
 	row, wasRead := d.read[name]
 	if !wasRead {
 		var err error
 		if row, err = table.Get(d.ctx, partition, sort); err != nil && !errors.Is(err, ErrNoSuchRow) {
+			d.failedGets++
 			return Row{}, err
 		}
 		d.read[name] = row
@@ -40,6 +48,7 @@ func (d *Draft) Get(table *Table, partition, sort string) (Row, error) {
 	if row.Version == 0 {
 		return Row{}, ErrNoSuchRow
 	}
+	row.Columns = row.Columns.copied()
 	return row, nil
 }
 
@@ -49,12 +58,13 @@ func (d *Draft) Write(table *Table, partition string, mutations ...Mutation) {
 }
 
 // Transaction runs body, and makes its writes if all that it read is still so. Otherwise it runs it again,
-// until the deadline. An error of the body's is returned only if it too rests on rows of one instant.
+// until the deadline. A failure of the writes, or an error or a panic of the body's, counts only if it too
+// rests on rows of one instant.
 func (c *Client) Transaction(ctx context.Context, body func(*Draft) error) error {
 	deadline := c.retry(ctx, reads, callPatience).deadline
 	for pause := pauseMin; ; pause = min(2*pause, conflictPauseMax) {
-		draft := &Draft{ctx: ctx, read: map[rowName]Row{}}
-		if isStale, err := c.commit(ctx, draft, body(draft)); !isStale {
+		draft := &Draft{ctx: ctx, client: c, read: map[rowName]Row{}}
+		if isStale, err := draft.run(body); !isStale {
 			return err
 		}
 		if time.Until(deadline) <= pause {
@@ -64,21 +74,49 @@ func (c *Client) Transaction(ctx context.Context, body func(*Draft) error) error
 	}
 }
 
-func (c *Client) commit(ctx context.Context, draft *Draft, returned error) (isStale bool, err error) {
-	count := len(draft.checks.writes)
-	if returned == nil && len(draft.writes.writes) > 0 {
-		_, err := c.Transact(ctx, &Transaction{writes: slices.Concat(draft.checks.writes, draft.writes.writes)})
-		unmet, isUnmet := errors.AsType[*ConditionError](err)
-		if !isUnmet || unmet.Mutation < count {
-			return isUnmet, err
+func (d *Draft) run(body func(*Draft) error) (isStale bool, err error) {
+	hasReturned := false
+	defer func() {
+		// A panic that counts goes on, with its stack.
+		if !hasReturned {
+			if isStale, _ = d.isTorn(); isStale {
+				_ = recover()
+			}
 		}
-		// The body's own condition may come from a row that has changed too.
-		returned = &ConditionError{Mutation: unmet.Mutation - count, Row: unmet.Row}
-	} else if count < 2 {
-		return false, returned // One get is from one instant by itself.
+	}()
+	returned := body(d)
+	hasReturned = true
+	if returned == nil && len(d.writes.steps) > 0 {
+		return d.commit()
 	}
-	if _, err := c.Transact(ctx, &draft.checks); err != nil {
-		return errors.Is(err, ErrConditionFailed), err
+	isStale, err = d.isTorn()
+	return isStale, cmp.Or(err, returned)
+}
+
+func (d *Draft) commit() (isStale bool, err error) {
+	_, failure := d.client.Transact(d.ctx, &Transaction{steps: slices.Concat(d.checks.steps, d.writes.steps)})
+	if failure == nil || errors.Is(failure, ErrOutcomeUnknown) || errors.Is(failure, ErrRefused) || errors.Is(failure, ErrOverloaded) {
+		return false, failure
 	}
-	return false, returned
+	if unmet, isUnmet := errors.AsType[*ConditionError](failure); isUnmet {
+		if unmet.Mutation -= len(d.checks.steps); unmet.Mutation < 0 {
+			return true, nil
+		}
+	}
+	// The writes may have been made from a row that had changed by then.
+	isStale, err = d.hasChanged()
+	return isStale, cmp.Or(err, failure)
+}
+
+// isTorn says whether the body saw several instants. One get is from one by itself.
+func (d *Draft) isTorn() (bool, error) {
+	if len(d.checks.steps)+d.failedGets < 2 {
+		return false, nil
+	}
+	return d.hasChanged()
+}
+
+func (d *Draft) hasChanged() (bool, error) {
+	_, err := d.client.Transact(d.ctx, &d.checks)
+	return errors.Is(err, ErrConditionFailed) || errors.Is(err, ErrNoSuchTable), err
 }

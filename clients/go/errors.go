@@ -2,6 +2,7 @@ package stratum
 
 import (
 	"errors"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -72,7 +73,7 @@ func failureOf(err error) *pb.Failure {
 	if code, isKnown := statusCodes[failed.Code()]; isKnown {
 		return &pb.Failure{Code: code, Message: failed.Message()}
 	}
-	return lost(true, failed.Message())
+	return lost(!strings.HasPrefix(failed.Message(), foreignNode), failed.Message())
 }
 
 // lost is the failure of an attempt that got no reply.

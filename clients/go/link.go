@@ -152,10 +152,10 @@ func (l *link) run() {
 		if err := l.converse(); err != nil {
 			l.suspect.Store(true)
 			l.mu.Lock()
-			_, isDenied := err.(denial)
+			refused, isRefused := err.(refusal)
 			for _, c := range l.pending {
-				if isDenied {
-					l.fail(c, &pb.Failure{Code: pb.Code_CODE_DENIED, Message: err.Error()})
+				if isRefused {
+					l.fail(c, &pb.Failure{Code: refused.code, Message: err.Error()})
 				} else {
 					l.lose(c, err.Error())
 				}

@@ -8,7 +8,7 @@ import (
 	pb "stratum.example/stratum/tablepb"
 )
 
-// A Mutation is what [Table.Write] does to the row with one sort key.
+// A Mutation is what [Table.Write] does to the row with one sort key. It copies the values that it is given.
 type Mutation struct {
 	change     change
 	sort       string
@@ -31,13 +31,13 @@ const (
 
 // Put replaces the whole row. A column that is nil is left out.
 func Put(sort string, columns Columns) Mutation {
-	return Mutation{change: putRow, sort: sort, columns: columns}
+	return Mutation{change: putRow, sort: sort, columns: columns.copied()}
 }
 
 // Update sets some columns, and removes those that are nil. It leaves the others and the row's
 // expiry as they are, and makes the row if there is none.
 func Update(sort string, columns Columns) Mutation {
-	return Mutation{change: updateRow, sort: sort, columns: columns}
+	return Mutation{change: updateRow, sort: sort, columns: columns.copied()}
 }
 
 // Add adds to an integer column. A missing row or column counts as zero.

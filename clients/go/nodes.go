@@ -56,6 +56,7 @@ func (n *node) isUsable(tried []*node) bool {
 type nodes struct {
 	life        context.Context
 	credentials credentials.TransportCredentials
+	cluster     *cluster
 
 	mu        sync.Mutex
 	byAddress map[string]*node
@@ -69,7 +70,7 @@ type nodes struct {
 }
 
 func newNodes(life context.Context, seeds []string, config *tls.Config) (*nodes, error) {
-	all := &nodes{life: life, credentials: insecure.NewCredentials(), byAddress: map[string]*node{}}
+	all := &nodes{life: life, credentials: insecure.NewCredentials(), cluster: newCluster(seeds), byAddress: map[string]*node{}}
 	if config != nil {
 		all.credentials = newCredentials(config)
 	}
@@ -113,9 +114,13 @@ func (all *nodes) at(address string) (*node, error) {
 // dial makes a connection that is closed when ctx ends.
 func (all *nodes) dial(ctx context.Context, address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
 	redial := backoff.Config{BaseDelay: redialPause, Multiplier: 2, Jitter: 0.2, MaxDelay: time.Second}
+	nameStream := func(ctx context.Context, kind *grpc.StreamDesc, on *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+		return open(all.cluster.named(ctx), kind, on, method, options...)
+	}
 	connection, err := grpc.NewClient("passthrough:///"+address, append(options,
 		grpc.WithTransportCredentials(all.credentials),
 		grpc.WithNoProxy(),
+		grpc.WithStreamInterceptor(nameStream),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: 2 * keepAlive}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepAlive, Timeout: keepAlive}),
 		grpc.WithStaticStreamWindowSize(streamWindow),

@@ -131,6 +131,7 @@ func (r *routes) fetch(ctx context.Context, known []route) ([]route, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.client.nodes.cluster.learn(answer.Cluster)
 	all := slices.DeleteFunc(slices.Clone(known), func(it route) bool { return answer.Unchanged>>sliceOf(it)&1 == 0 })
 	for _, it := range answer.Routes {
 		all = append(all, route{it, r.resolve(it.Readers), r.resolve(it.Writers)})

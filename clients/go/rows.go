@@ -1,7 +1,9 @@
 package stratum
 
 import (
+	"bytes"
 	"fmt"
+	"math"
 	"time"
 
 	pb "stratum.example/stratum/tablepb"
@@ -29,6 +31,22 @@ type Row struct {
 
 func (k Key) message() *pb.Key {
 	return &pb.Key{Partition: []byte(k.Partition), Sort: []byte(k.Sort)}
+}
+
+// copied shares nothing with c.
+func (c Columns) copied() Columns {
+	copied := make(Columns, len(c))
+	for name, value := range c {
+		copied[name] = copyOf(value)
+	}
+	return copied
+}
+
+func copyOf(value any) any {
+	if blob, isBlob := value.([]byte); isBlob {
+		return bytes.Clone(blob)
+	}
+	return value
 }
 
 // rowOf leaves out a column of a kind that is newer than this client.
@@ -78,7 +96,7 @@ func timeOf(ms uint64) time.Time {
 	if ms == 0 {
 		return time.Time{}
 	}
-	return time.UnixMilli(int64(ms))
+	return time.UnixMilli(int64(min(ms, math.MaxInt64)))
 }
 
 // milliseconds is zero, which stands for none, only for zero.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -47,13 +46,16 @@ type stream struct {
 	hasProgressed atomic.Bool
 }
 
-// A denial ends a stream only once the node has answered all that it has read.
-type denial struct{ error }
+// A refusal ends a stream only once the node has answered all that it has read.
+type refusal struct {
+	error
+	code pb.Code
+}
 
 func streamEnd(err error) error {
 	why := errors.New(status.Convert(err).Message())
-	if status.Code(err) == codes.PermissionDenied {
-		return denial{why}
+	if code := failureOf(err).Code; code == pb.Code_CODE_DENIED || code == pb.Code_CODE_REFUSED {
+		return refusal{why, code}
 	}
 	return why
 }

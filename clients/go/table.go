@@ -146,13 +146,7 @@ func (t *Table) callInSession(r *retry, partition []byte, request *pb.Call, id *
 	}
 	*id = session.begin()
 	defer session.settle((*id).Request)
-	reply, err := t.call(r, partition, request, session)
-	// Only the first part's shard would know that an earlier attempt took effect.
-	if reply.GetTransact().GetReorder() > 0 && r.mayHaveChanged() {
-		request.GetTransact().MayReorder = false
-		return t.call(r, partition, request, session)
-	}
-	return reply, err
+	return t.call(r, partition, request, session)
 }
 
 // retryAnywhere begins a read that no route places. The routes still name the nodes to turn to.
@@ -207,6 +201,11 @@ func (t *Table) call(r *retry, partition []byte, request *pb.Call, session *sess
 			return nil, err
 		} else if hasExpired {
 			return nil, errSessionExpired
+		}
+		// Only the first part's shard would know that an earlier attempt took effect.
+		if request.GetTransact().GetMayReorder() && r.mayHaveChanged() {
+			request.GetTransact().MayReorder = false
+			return t.call(r, partition, request, session)
 		}
 	}
 }

@@ -54,7 +54,7 @@ func LoadTLS(folder, name string) (*tls.Config, error) {
 		if own := state.PeerCertificates[0].Subject; !slices.Contains(own.OrganizationalUnit, nodeUnit) {
 			return fmt.Errorf("it is no node: its certificate is of the client %q", own.CommonName)
 		}
-		return latest.checkRevocations(state.PeerCertificates)
+		return latest.check(state.PeerCertificates, state.VerifiedChains)
 	}
 	roots := first.roots.Clone()
 	origins.Store(weak.Make(roots), &origin{trusted, first.roots})
@@ -118,10 +118,8 @@ type acceptance struct {
 
 func (c *checkedConn) accept(by *trust, chains [][]*x509.Certificate) {
 	until := c.shown[0].NotAfter
-	for _, link := range slices.Concat(chains...) {
-		if link.NotAfter.Before(until) {
-			until = link.NotAfter
-		}
+	if len(chains) > 0 {
+		until = by.endOf(chains)
 	}
 	c.accepted.Store(&acceptance{by.version, until})
 }
@@ -153,7 +151,7 @@ func (c *checkedConn) check() error {
 	}
 	chains, err := c.shown[0].Verify(options)
 	if err == nil {
-		err = latest.checkRevocations(c.shown)
+		err = latest.check(c.shown, chains)
 	}
 	if err != nil {
 		_ = c.Close()

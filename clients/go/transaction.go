@@ -11,18 +11,20 @@ import (
 	pb "stratum.example/stratum/tablepb"
 )
 
-// A Transaction has mutations and gets in up to 100 partitions of any tables, for [Client.Transact].
-// The zero value is empty.
+// A Transaction has mutations and gets in up to 100 partitions of any of one client's tables, for
+// [Client.Transact]. The zero value is empty.
 type Transaction struct {
-	writes []placed[Mutation]
-	gets   []placed[string]
-	id     *pb.WriteId
+	// steps are in the order in which they were added.
+	steps []step
+	id    *pb.WriteId
 }
 
-type placed[T any] struct {
+// A step is a mutation, or a get of that mutation's sort key.
+type step struct {
 	table     *Table
 	partition string
-	what      T
+	mutation  Mutation
+	isGet     bool
 }
 
 // Committed is the result of a transaction.
@@ -37,24 +39,24 @@ type Committed struct {
 // mutations from the first that was added. If the table is [Table.Fenced], so is the transaction.
 func (t *Transaction) Write(table *Table, partition string, mutations ...Mutation) *Transaction {
 	for _, mutation := range mutations {
-		t.writes = append(t.writes, placed[Mutation]{table, partition, mutation})
+		t.steps = append(t.steps, step{table, partition, mutation, false})
 	}
 	return t
 }
 
 // Get adds a read.
 func (t *Transaction) Get(table *Table, partition, sort string) *Transaction {
-	t.gets = append(t.gets, placed[string]{table, partition, sort})
+	t.steps = append(t.steps, step{table, partition, Mutation{sort: sort}, true})
 	return t
 }
 
 // Once gives it an ID of the caller's own: a session from [Client.NewSession], and a number from 1. Any
-// process may then send the very same transaction again, as after a crash. It takes effect once, and gets
+// process may then send the same transaction again, as after a crash. It takes effect once, and gets
 // the first answer. An error other than a [ConditionError] says nothing of the earlier calls.
 //
-// Its partitions keep their order, so name the busiest first.
+// Its partitions keep the order of the first try, so name the busiest first.
 func (t *Transaction) Once(session []byte, request uint64) *Transaction {
-	t.id = &pb.WriteId{Session: session, Request: request}
+	t.id = &pb.WriteId{Session: slices.Clone(session), Request: request}
 	return t
 }
 
@@ -73,44 +75,44 @@ type part struct {
 	mutations, gets []int
 }
 
-// parts puts a fenced one first, since that is where a fence is checked.
-func (t *Transaction) parts() ([]*part, error) {
+// parts are in the order in which they were first named. But a fence is checked with the first part, so
+// that changes places with the one that was first given a fence.
+func (t *Transaction) parts(client *Client) ([]*part, error) {
 	var parts []*part
-	var fenced *Table
-	var err error
-	partOf := func(table *Table, partition string) *part {
+	var mutations, gets int
+	for _, step := range t.steps {
+		table, partition := step.table, step.partition
+		if err := client.checkOwns(table); err != nil {
+			return nil, err
+		}
 		index := slices.IndexFunc(parts, func(it *part) bool { return it.table.name == table.name && it.partition == partition })
 		if index < 0 {
 			index, parts = len(parts), append(parts, &part{table: table, partition: partition, message: &pb.Part{Table: table.name}})
 		}
-		found := parts[index]
-		if table.fence != nil && fenced == nil {
-			fenced, found.table = table, table
-			parts[0], parts[index] = found, parts[0]
-		} else if table.fence != nil && (table.name != fenced.name || !proto.Equal(table.fence, fenced.fence)) {
-			err = fmt.Errorf("%w: a transaction can have one fence, in one table", ErrInvalid)
+		it, first := parts[index], parts[0].table
+		if table.fence != nil && first.fence == nil {
+			it.table, parts[0], parts[index] = table, it, parts[0]
+		} else if table.fence != nil && (table.name != first.name || !proto.Equal(table.fence, first.fence)) {
+			return nil, fmt.Errorf("%w: a transaction can have one fence, in one table", ErrInvalid)
 		}
-		return found
-	}
-	for number, write := range t.writes {
-		message, err := write.what.message([]byte(write.partition))
+		message, err := step.mutation.message([]byte(partition))
 		if err != nil {
 			return nil, err
+		} else if step.isGet {
+			it.message.Gets, it.gets = append(it.message.Gets, message.Key), append(it.gets, gets)
+			gets++
+		} else {
+			it.message.Mutations, it.mutations = append(it.message.Mutations, message), append(it.mutations, mutations)
+			mutations++
 		}
-		it := partOf(write.table, write.partition)
-		it.message.Mutations, it.mutations = append(it.message.Mutations, message), append(it.mutations, number)
 	}
-	for number, get := range t.gets {
-		it := partOf(get.table, get.partition)
-		it.message.Gets, it.gets = append(it.message.Gets, Key{get.partition, get.what}.message()), append(it.gets, number)
-	}
-	return parts, err
+	return parts, nil
 }
 
 // Transact does all of it at one instant, or changes nothing. It takes effect at most once, however often
 // it is retried.
 func (c *Client) Transact(ctx context.Context, t *Transaction) (Committed, error) {
-	parts, err := t.parts()
+	parts, err := t.parts(c)
 	if err != nil || len(parts) == 0 {
 		return Committed{}, err
 	}
@@ -122,7 +124,7 @@ func (c *Client) Transact(ctx context.Context, t *Transaction) (Committed, error
 	if err != nil {
 		return Committed{}, err
 	}
-	return t.outcome(parts, response)
+	return outcome(parts, response)
 }
 
 func (t *Transaction) send(ctx context.Context, parts []*part, mayReorder bool) (*pb.TransactResponse, error) {
@@ -132,7 +134,7 @@ func (t *Transaction) send(ctx context.Context, parts []*part, mayReorder bool) 
 		request.Parts = append(request.Parts, it.message)
 	}
 	call := &pb.Call{Request: &pb.Call_Transact{Transact: request}}
-	hasChanges := slices.ContainsFunc(t.writes, func(it placed[Mutation]) bool { return it.what.change != checkOnly })
+	hasChanges := slices.ContainsFunc(t.steps, func(it step) bool { return it.mutation.change != checkOnly })
 	if t.id == nil && table.fence == nil && !hasChanges {
 		reply, err := table.read(ctx, partition, call)
 		return reply.GetTransact(), err
@@ -151,7 +153,7 @@ func (t *Transaction) send(ctx context.Context, parts []*part, mayReorder bool) 
 	return reply.GetTransact(), err
 }
 
-func (t *Transaction) outcome(parts []*part, response *pb.TransactResponse) (Committed, error) {
+func outcome(parts []*part, response *pb.TransactResponse) (Committed, error) {
 	if failed := int(response.FailedPart); response.Unmet != nil && failed < len(parts) && int(response.Unmet.Mutation) < len(parts[failed].mutations) {
 		failure := conditionErrorOf(response.Unmet)
 		failure.Mutation = parts[failed].mutations[failure.Mutation]
@@ -160,7 +162,11 @@ func (t *Transaction) outcome(parts []*part, response *pb.TransactResponse) (Com
 	if !response.Applied || len(response.Results) != len(parts) {
 		return Committed{}, fmt.Errorf("%w: %s", ErrOutcomeUnknown, wrongKind)
 	}
-	committed, added := Committed{Found: make([]*Row, len(t.gets))}, map[int]Row{}
+	gets := 0
+	for _, it := range parts {
+		gets += len(it.gets)
+	}
+	committed, added := Committed{Found: make([]*Row, gets)}, map[int]Row{}
 	for index, result := range response.Results {
 		for at, number := range parts[index].gets {
 			if at < len(result.Gets) && result.Gets[at].Row != nil {
@@ -168,8 +174,8 @@ func (t *Transaction) outcome(parts []*part, response *pb.TransactResponse) (Com
 			}
 		}
 		rows := result.Rows
-		for _, number := range parts[index].mutations {
-			if t.writes[number].what.change == addToColumn && len(rows) > 0 {
+		for at, number := range parts[index].mutations {
+			if parts[index].message.Mutations[at].GetAdd() != nil && len(rows) > 0 {
 				rows[0].Version = 0
 				added[number], rows = rowOf(rows[0]), rows[1:]
 			}

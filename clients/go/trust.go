@@ -164,6 +164,53 @@ func (t *trust) checkRevocations(shown []*x509.Certificate) error {
 	return nil
 }
 
+// endOf says when the last of a node's verified chains expires. Each ends at the first certificate that is in
+// ca.pem, and the intermediates above that count too.
+func (t *trust) endOf(chains [][]*x509.Certificate) (end time.Time) {
+	// A root's dates are only its own word, and its copy that another has signed adds nothing.
+	intermediates := slices.DeleteFunc(slices.Clone(t.inRoots), func(it *x509.Certificate) bool {
+		return slices.ContainsFunc(t.inRoots, func(root *x509.Certificate) bool {
+			return bytes.Equal(root.RawSubject, root.RawIssuer) && bytes.Equal(root.RawSubjectPublicKeyInfo, it.RawSubjectPublicKeyInfo)
+		})
+	})
+	for _, chain := range chains {
+		ends := []time.Time{endOfPath(chain[len(chain)-1], intermediates)}
+		for _, link := range chain {
+			ends = append(ends, link.NotAfter)
+		}
+		if own := slices.MinFunc(ends, time.Time.Compare); own.After(end) {
+			end = own
+		}
+	}
+	return end
+}
+
+// endOfPath is for the one through the others that lasts longest.
+func endOfPath(lowest *x509.Certificate, others []*x509.Certificate) time.Time {
+	isIssuer := func(it *x509.Certificate) bool { return hasIssued(it, lowest) }
+	rest := slices.DeleteFunc(slices.Clone(others), isIssuer)
+	var ends []time.Time
+	for _, other := range others {
+		if isIssuer(other) {
+			ends = append(ends, endOfPath(other, rest))
+		}
+	}
+	if len(ends) > 0 {
+		if above := slices.MaxFunc(ends, time.Time.Compare); above.Before(lowest.NotAfter) {
+			return above
+		}
+	}
+	return lowest.NotAfter
+}
+
+// check is for a node whose chains have been verified.
+func (t *trust) check(shown []*x509.Certificate, chains [][]*x509.Certificate) error {
+	if len(chains) > 0 && time.Now().After(t.endOf(chains)) {
+		return errors.New("an authority above the node's certificate has expired")
+	}
+	return t.checkRevocations(shown)
+}
+
 func hasIssued(authority, issued *x509.Certificate) bool {
 	return bytes.Equal(authority.RawSubject, issued.RawIssuer) &&
 		authority.CheckSignature(issued.SignatureAlgorithm, issued.RawTBSCertificate, issued.Signature) == nil

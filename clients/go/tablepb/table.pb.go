@@ -733,6 +733,7 @@ type RoutesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Routes        []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
 	Unchanged     uint64                 `protobuf:"fixed64,8,opt,name=unchanged,proto3" json:"unchanged,omitempty"` // bit i: slice i is as the client knows it, and its routes are left out
+	Cluster       string                 `protobuf:"bytes,9,opt,name=cluster,proto3" json:"cluster,omitempty"`       // its ID; empty: not told
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -779,6 +780,13 @@ func (x *RoutesResponse) GetUnchanged() uint64 {
 		return x.Unchanged
 	}
 	return 0
+}
+
+func (x *RoutesResponse) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
 }
 
 // Covers the partitions whose XXH3-64 hash (seed 0) lies in first_hash..=last_hash.
@@ -1346,10 +1354,13 @@ func (x *Unmet) GetRow() *Row {
 // A write sent again with the same session and request takes effect at most once,
 // and gets the first one's answer.
 type WriteId struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       []byte                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
-	Request       uint64                 `protobuf:"varint,2,opt,name=request,proto3" json:"request,omitempty"`                               // from 1; may arrive in any order and with gaps
-	SettledBelow  uint64                 `protobuf:"varint,3,opt,name=settled_below,json=settledBelow,proto3" json:"settled_below,omitempty"` // the client will never again send a request below this
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Session      []byte                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
+	Request      uint64                 `protobuf:"varint,2,opt,name=request,proto3" json:"request,omitempty"`                               // from 1; may arrive in any order and with gaps
+	SettledBelow uint64                 `protobuf:"varint,3,opt,name=settled_below,json=settledBelow,proto3" json:"settled_below,omitempty"` // the client will never again send a request below this
+	// Spends one more commit, at a shard that follows from the session. A different write under this ID is then
+	// refused in any partition, and a transaction's parts may come in any order. A `settled_below` of 0 implies it.
+	Claim         bool `protobuf:"varint,4,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1403,6 +1414,13 @@ func (x *WriteId) GetSettledBelow() uint64 {
 		return x.SettledBelow
 	}
 	return 0
+}
+
+func (x *WriteId) GetClaim() bool {
+	if x != nil {
+		return x.Claim
+	}
+	return false
 }
 
 type Mutation struct {
@@ -1611,7 +1629,7 @@ func (x *Condition) GetValue() *Value {
 // strictly serializable with all other calls. Together its parts have the limits of one write.
 type TransactRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first part's shard keeps the answer, so every try with this ID must have the same order.
+	// The first part's shard keeps the answer, so every try with this ID must have the same order, or a `claim`.
 	Id *WriteId `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// 100 at most, each for another partition. All but the first are held for three commits, so put the
 	// busiest first.
@@ -2469,8 +2487,10 @@ type DescribeTableResponse struct {
 	TakesRowEnds    bool                   `protobuf:"varint,5,opt,name=takes_row_ends,json=takesRowEnds,proto3" json:"takes_row_ends,omitempty"`          // every node knows `Put.expires_at_ms`
 	GlobalIndexes   []*GlobalIndex         `protobuf:"bytes,6,rep,name=global_indexes,json=globalIndexes,proto3" json:"global_indexes,omitempty"`
 	Unfinished      string                 `protobuf:"bytes,7,opt,name=unfinished,proto3" json:"unfinished,omitempty"` // what is still filling it, such as a restore; it serves no rows meanwhile
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Differs between clusters, and after a restore or a recovery, which may take rows back. 0: not told.
+	History       uint64 `protobuf:"fixed64,8,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeTableResponse) Reset() {
@@ -2550,6 +2570,13 @@ func (x *DescribeTableResponse) GetUnfinished() string {
 		return x.Unfinished
 	}
 	return ""
+}
+
+func (x *DescribeTableResponse) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
 }
 
 type Index struct {
@@ -4066,10 +4093,11 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\fR\asession\";\n" +
 	"\rRoutesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
-	"\x05known\x18\b \x03(\x06R\x05known\"_\n" +
+	"\x05known\x18\b \x03(\x06R\x05known\"y\n" +
 	"\x0eRoutesResponse\x12/\n" +
 	"\x06routes\x18\x01 \x03(\v2\x17.stratum.table.v1.RouteR\x06routes\x12\x1c\n" +
-	"\tunchanged\x18\b \x01(\x06R\tunchanged\"w\n" +
+	"\tunchanged\x18\b \x01(\x06R\tunchanged\x12\x18\n" +
+	"\acluster\x18\t \x01(\tR\acluster\"w\n" +
 	"\x05Route\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x04R\tfirstHash\x12\x1b\n" +
@@ -4110,11 +4138,12 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\x05unmet\x18\x04 \x01(\v2\x17.stratum.table.v1.UnmetR\x05unmet\"L\n" +
 	"\x05Unmet\x12\x1a\n" +
 	"\bmutation\x18\x01 \x01(\rR\bmutation\x12'\n" +
-	"\x03row\x18\x02 \x01(\v2\x15.stratum.table.v1.RowR\x03row\"b\n" +
+	"\x03row\x18\x02 \x01(\v2\x15.stratum.table.v1.RowR\x03row\"x\n" +
 	"\aWriteId\x12\x18\n" +
 	"\asession\x18\x01 \x01(\fR\asession\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x04R\arequest\x12#\n" +
-	"\rsettled_below\x18\x03 \x01(\x04R\fsettledBelow\"\x98\a\n" +
+	"\rsettled_below\x18\x03 \x01(\x04R\fsettledBelow\x12\x14\n" +
+	"\x05claim\x18\x04 \x01(\bR\x05claim\"\x98\a\n" +
 	"\bMutation\x12'\n" +
 	"\x03key\x18\x01 \x01(\v2\x15.stratum.table.v1.KeyR\x03key\x12\"\n" +
 	"\n" +
@@ -4217,7 +4246,7 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\x12ListTablesResponse\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\tR\x06tables\",\n" +
 	"\x14DescribeTableRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\"\xaa\x02\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\"\xc4\x02\n" +
 	"\x15DescribeTableResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x121\n" +
@@ -4227,7 +4256,8 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\x0eglobal_indexes\x18\x06 \x03(\v2\x1d.stratum.table.v1.GlobalIndexR\rglobalIndexes\x12\x1e\n" +
 	"\n" +
 	"unfinished\x18\a \x01(\tR\n" +
-	"unfinished\"5\n" +
+	"unfinished\x12\x18\n" +
+	"\ahistory\x18\b \x01(\x06R\ahistory\"5\n" +
 	"\x05Index\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\tR\x06column\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\"q\n" +

@@ -50,6 +50,10 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // Every node answers every call, forwarding it where needed. Every read is linearizable.
+//
+// An address may pass to another cluster. So once `Routes` has given a `cluster`, send that with every call, as the
+// metadata `stratum-cluster`. Any other node then does nothing, and ends the call as UNAVAILABLE with a message that begins
+// "this node is of another cluster (ID)". A restore makes a new ID. Take one only from the nodes that you were given.
 type TableStoreClient interface {
 	CreateTable(ctx context.Context, in *CreateTableRequest, opts ...grpc.CallOption) (*CreateTableResponse, error)
 	OpenSession(ctx context.Context, in *OpenSessionRequest, opts ...grpc.CallOption) (*OpenSessionResponse, error)
@@ -328,6 +332,10 @@ type TableStore_WatchClient = grpc.ServerStreamingClient[WatchResponse]
 // for forward compatibility.
 //
 // Every node answers every call, forwarding it where needed. Every read is linearizable.
+//
+// An address may pass to another cluster. So once `Routes` has given a `cluster`, send that with every call, as the
+// metadata `stratum-cluster`. Any other node then does nothing, and ends the call as UNAVAILABLE with a message that begins
+// "this node is of another cluster (ID)". A restore makes a new ID. Take one only from the nodes that you were given.
 type TableStoreServer interface {
 	CreateTable(context.Context, *CreateTableRequest) (*CreateTableResponse, error)
 	OpenSession(context.Context, *OpenSessionRequest) (*OpenSessionResponse, error)

@@ -8,6 +8,7 @@ import sys
 import threading
 import unittest
 from datetime import timedelta
+from unittest import mock
 
 import stratum
 from cluster import NODES, connect
@@ -19,6 +20,12 @@ class Calls(unittest.TestCase):
         self.client = connect()
         self.addCleanup(self.client.close)
         self.table = self.client.create_table(self.id(), shards=2)
+
+    def test_an_index_that_was_made_is_not_said_to_have_changed_nothing(self) -> None:
+        with mock.patch.object(stratum.Table, "describe", side_effect=stratum.Unavailable("no node answers")):
+            self.assertRaises(stratum.OutcomeUnknown, self.table.create_index, "a")
+            self.assertRaises(stratum.OutcomeUnknown, self.table.create_global_index, "b")
+        self.assertIn("a", self.table.describe().indexes)
 
     def test_values_keep_their_types(self) -> None:
         columns: dict[str, stratum.Value] = {

@@ -24,6 +24,8 @@ pub struct Description {
     pub feed_retention: Option<Duration>,
     /// What is still filling it, such as a restore. It serves no rows meanwhile.
     pub unfinished: Option<String>,
+    /// Differs between clusters, and after a restore or a recovery, which may take rows back. Nodes of 0.8.0 give none.
+    pub history: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -92,6 +94,7 @@ impl Table {
             global_indexes,
             feed_retention_ms,
             unfinished,
+            history,
             ..
         } = self.ask_for_description().await?;
         let index = |pb::Index { column, ready }| Index { column, is_ready: ready };
@@ -103,6 +106,7 @@ impl Table {
             feed_retention: (feed_retention_ms > 0)
                 .then(|| Duration::from_millis(feed_retention_ms)),
             unfinished: Some(unfinished).filter(|what| !what.is_empty()),
+            history: Some(history).filter(|&it| it > 0),
         })
     }
 

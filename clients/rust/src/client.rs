@@ -142,6 +142,16 @@ impl Client {
         &self.0.settings
     }
 
+    /// Another client may be of another cluster, and a transaction goes to one.
+    pub(crate) fn check_owns(&self, table: &Table) -> Result<(), Error> {
+        match Arc::ptr_eq(&self.0, &table.client.0) {
+            true => Ok(()),
+            false => Err(Error::Invalid(
+                "a transaction's tables must be of the client that runs it".into(),
+            )),
+        }
+    }
+
     pub(crate) fn nodes(&self) -> &Nodes {
         &self.0.nodes
     }

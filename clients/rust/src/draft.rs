@@ -1,8 +1,10 @@
 //! Transactions that read first, and run again if what they read has changed.
 
 use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::time::Duration;
 
+use futures::FutureExt;
 use tokio::time::{Instant, sleep};
 
 use crate::{Client, Error, IntoBytes, Key, Mutation, Row, Table, Transaction, Unmet};
@@ -11,22 +13,26 @@ const PAUSE_MIN: Duration = Duration::from_millis(4);
 const PAUSE_MAX: Duration = Duration::from_millis(250);
 
 /// One run of a [transaction](Client::transaction)'s body.
-#[derive(Default)]
 pub struct Draft {
+    client: Client,
     read: BTreeMap<(String, Key), Option<Row>>,
     /// That each row is still as it was read.
     checks: Transaction,
     writes: Transaction,
+    /// A get has failed, as for a missing table. The body has seen that, too.
+    has_failed_get: bool,
 }
 
 impl Draft {
     /// It does not show this run's own writes. Rows may be from different instants, but then the run does not count.
     pub async fn get(&mut self, table: &Table, key: impl Into<Key>) -> Result<Option<Row>, Error> {
+        self.client.check_owns(table)?;
         let name = (table.name(), key.into());
         if let Some(row) = self.read.get(&name) {
             return Ok(row.clone());
         }
-        let (row, Key { partition, sort }) = (table.get(name.1.clone()).await?, name.1.clone());
+        let row = table.get(name.1.clone()).await.inspect_err(|_| self.has_failed_get = true)?;
+        let Key { partition, sort } = name.1.clone();
         let check = Mutation::check(sort, row.as_ref().map_or(0, |row| row.version));
         self.checks = std::mem::take(&mut self.checks).write(table, partition, [check]);
         self.read.insert(name, row.clone());
@@ -42,11 +48,52 @@ impl Draft {
     ) {
         self.writes = std::mem::take(&mut self.writes).write(table, partition, mutations);
     }
+
+    fn new(client: Client) -> Self {
+        let (read, checks, writes, has_failed_get) = Default::default();
+        Self { client, read, checks, writes, has_failed_get }
+    }
+
+    /// Gives false if the run does not count.
+    async fn commit(mut self) -> Result<bool, Error> {
+        let (writes, count) = (std::mem::take(&mut self.writes), self.checks.count());
+        if writes.count() == 0 {
+            return self.saw_one_instant().await;
+        }
+        let failure = match self.client.transact(self.checks.clone().followed_by(writes)).await {
+            Ok(_) => return Ok(true),
+            Err(Error::ConditionFailed(unmet)) => match unmet.mutation.checked_sub(count) {
+                Some(mutation) => Error::ConditionFailed(Box::new(Unmet { mutation, ..*unmet })),
+                None => return Ok(false),
+            },
+            Err(
+                no_verdict @ (Error::OutcomeUnknown(_) | Error::Refused(_) | Error::Overloaded),
+            ) => {
+                return Err(no_verdict);
+            }
+            Err(verdict) => verdict,
+        };
+        // The writes may have been made from a row that had changed by then.
+        if self.still_holds().await? { Err(failure) } else { Ok(false) }
+    }
+
+    /// One get is so by itself.
+    async fn saw_one_instant(self) -> Result<bool, Error> {
+        Ok(self.checks.count() + usize::from(self.has_failed_get) < 2 || self.still_holds().await?)
+    }
+
+    async fn still_holds(self) -> Result<bool, Error> {
+        match self.client.transact(self.checks).await {
+            Err(Error::ConditionFailed(_) | Error::NoSuchTable(_)) => Ok(false),
+            outcome => outcome.map(|_| true),
+        }
+    }
 }
 
 impl Client {
     /// Runs `body`, and makes its writes if all that it read is still so. Otherwise it runs it again, until the
-    /// client's deadline. An error of the body's is returned only if it too rests on rows of one instant.
+    /// client's deadline. A failure of the writes, or an error or a panic of the body's, counts only if it too rests on
+    /// rows of one instant.
     ///
     /// ```no_run
     /// # use stratum_client::{Client, Error, Mutation, Table};
@@ -65,52 +112,21 @@ impl Client {
     ) -> Result<T, E> {
         let (began, mut pause) = (Instant::now(), PAUSE_MIN);
         loop {
-            let mut draft = Draft::default();
-            let returned = body(&mut draft).await;
-            let Draft { checks, writes, .. } = draft;
-            if self
-                .commit(checks, if returned.is_ok() { writes } else { Transaction::new() })
-                .await?
-            {
-                return returned;
+            let mut draft = Draft::new(self.clone());
+            let ended = AssertUnwindSafe(body(&mut draft)).catch_unwind().await;
+            let counts = match ended {
+                Ok(Ok(_)) => draft.commit().await?,
+                Ok(Err(_)) => draft.saw_one_instant().await?,
+                Err(_) => draft.saw_one_instant().await.unwrap_or(true),
+            };
+            if counts {
+                return ended.unwrap_or_else(|panic| resume_unwind(panic));
             }
             if began.elapsed() + pause >= self.settings().deadline {
                 return Err(Error::Refused("the transaction's rows kept changing".into()).into());
             }
             sleep(rand::random_range(Duration::ZERO..=pause)).await;
             pause = PAUSE_MAX.min(2 * pause);
-        }
-    }
-
-    /// Gives false if a check has failed.
-    async fn commit(&self, checks: Transaction, writes: Transaction) -> Result<bool, Error> {
-        let count = checks.mutation_count();
-        if writes.mutation_count() == 0 {
-            return self.still_holds(checks).await;
-        }
-        match self.transact(checks.clone().followed_by(writes)).await {
-            Err(Error::ConditionFailed(unmet)) if unmet.mutation < count => Ok(false),
-            // The body's own condition may come from a row that has changed too.
-            Err(Error::ConditionFailed(unmet)) => match self.any_has_changed(checks).await? {
-                true => Ok(false),
-                false => Err(Error::ConditionFailed(Box::new(Unmet {
-                    mutation: unmet.mutation - count,
-                    ..*unmet
-                }))),
-            },
-            outcome => outcome.map(|_| true),
-        }
-    }
-
-    /// One get is from one instant by itself.
-    async fn still_holds(&self, checks: Transaction) -> Result<bool, Error> {
-        Ok(checks.mutation_count() < 2 || !self.any_has_changed(checks).await?)
-    }
-
-    async fn any_has_changed(&self, checks: Transaction) -> Result<bool, Error> {
-        match self.transact(checks).await {
-            Err(Error::ConditionFailed(_)) => Ok(true),
-            outcome => outcome.map(|_| false),
         }
     }
 }

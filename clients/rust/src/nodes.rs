@@ -13,6 +13,7 @@ use stratum_table_api::{Link, Stub, stub, wide_stub};
 use stratum_tls::Dialer;
 use tokio::time::Instant;
 
+use crate::cluster::{Cluster, NamingDialer};
 use crate::retry::TRIED_MAX;
 
 /// How many calls in a row go to the same one of several equal nodes, to share a batch.
@@ -78,7 +79,8 @@ pub(crate) struct Nodes {
     detours_paid: Mutex<Instant>,
     /// When calls began to run out of replicas, and when one last did.
     trouble: Mutex<Option<(Instant, Instant)>>,
-    dialer: Dialer,
+    pub cluster: Cluster,
+    dialer: NamingDialer,
     silence_max: Duration,
     calls: AtomicUsize,
 }
@@ -93,14 +95,15 @@ impl Nodes {
     pub fn new(seeds: &[String], dialer: Dialer, silence_max: Duration) -> Self {
         let calls = AtomicUsize::new(rand::random::<u16>().into());
         let (known, contacts, trouble) = Default::default();
-        let detours_paid = Mutex::new(Instant::now());
+        let (detours_paid, cluster) = (Mutex::new(Instant::now()), Cluster::new(seeds));
         let mut nodes = Self {
             seeds: Vec::new(),
             known,
             contacts,
             detours_paid,
             trouble,
-            dialer,
+            dialer: cluster.dialer(dialer),
+            cluster,
             silence_max,
             calls,
         };

@@ -120,7 +120,9 @@ impl Routes {
         let answer = client.ask(retry, FETCH_WAIT_MAX / 4, |mut stub| async move {
             stub.routes(request.clone()).await
         });
-        Ok(request.complete(answer.await?, &known))
+        let answer = answer.await?;
+        client.nodes().cluster.learn(&answer.cluster);
+        Ok(request.complete(answer, &known))
     }
 
     async fn fetch(self: Arc<Self>, client: Client) {

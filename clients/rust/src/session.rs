@@ -48,7 +48,12 @@ impl Session {
 impl Unsettled {
     pub fn id(&self) -> WriteId {
         let settled_below = self.session.window.lock().settled_below;
-        WriteId { session: self.session.id.clone(), request: self.request, settled_below }
+        WriteId {
+            session: self.session.id.clone(),
+            request: self.request,
+            settled_below,
+            claim: false,
+        }
     }
 
     /// Keeps later writes from using this session.

@@ -8,23 +8,37 @@ use stratum_table_api::pb::{self, TransactResponse};
 use crate::table::{WRONG_KIND, rows};
 use crate::{Client, Error, IntoBytes, Key, Mutation, Row, Table, Unmet};
 
-/// Mutations and gets in up to 100 partitions of any tables, for [`Client::transact`].
+/// Mutations and gets in up to 100 partitions of any of one client's tables, for [`Client::transact`].
 #[derive(Clone, Default)]
 #[must_use]
 pub struct Transaction {
-    parts: Vec<Part>,
-    mutations: usize,
-    gets: usize,
+    /// In the order in which they were added.
+    steps: Vec<(Table, Step)>,
     id: Option<pb::WriteId>,
 }
 
-/// All that is for one partition, each with its number in the whole.
 #[derive(Clone)]
+enum Step {
+    Write(Bytes, pb::Mutation),
+    Get(pb::Key),
+}
+
+/// A transaction as it is sent.
+#[derive(Default)]
+struct Parts {
+    parts: Vec<Part>,
+    fence: Option<pb::Fence>,
+    id: Option<pb::WriteId>,
+    mutations: usize,
+    gets: usize,
+}
+
+/// All that is for one partition, each with its number in the whole.
 struct Part {
     table: Table,
     partition: Bytes,
     mutations: Vec<(usize, pb::Mutation)>,
-    gets: Vec<(usize, Bytes)>,
+    gets: Vec<(usize, pb::Key)>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -49,78 +63,87 @@ impl Transaction {
         mutations: impl IntoIterator<Item = Mutation>,
     ) -> Self {
         let partition = partition.into_bytes();
-        for mutation in mutations {
-            let numbered = (self.mutations, mutation.into_message(partition.clone()));
-            self.part(table, &partition).mutations.push(numbered);
-            self.mutations += 1;
-        }
+        let step =
+            |it: Mutation| Step::Write(partition.clone(), it.into_message(partition.clone()));
+        self.steps.extend(mutations.into_iter().map(|it| (table.clone(), step(it))));
         self
     }
 
     pub fn get(mut self, table: &Table, key: impl Into<Key>) -> Self {
-        let (Key { partition, sort }, number) = (key.into(), self.gets);
-        self.part(table, &partition).gets.push((number, sort));
-        self.gets += 1;
+        let Key { partition, sort } = key.into();
+        self.steps.push((table.clone(), Step::Get(pb::Key { partition, sort })));
         self
     }
 
     /// Gives it an ID of the caller's own: a [session](Client::new_session), and a number from 1. Any process may
-    /// then send the very same transaction again, as after a crash. It takes effect once, and gets the first
+    /// then send the same transaction again, as after a crash. It takes effect once, and gets the first
     /// answer. An error other than [`Error::ConditionFailed`] says nothing of the earlier calls.
     ///
-    /// Its partitions keep their order, so name the busiest first.
+    /// Its partitions keep the order of the first try, so name the busiest first.
     pub fn once(self, session: impl IntoBytes, request: u64) -> Self {
-        let id = pb::WriteId { session: session.into_bytes(), request, settled_below: 0 };
+        let id = pb::WriteId { session: session.into_bytes(), request, ..Default::default() };
         Self { id: Some(id), ..self }
     }
 
-    pub(crate) fn mutation_count(&self) -> usize {
-        self.mutations
+    /// Of its mutations and gets.
+    pub(crate) fn count(&self) -> usize {
+        self.steps.len()
     }
 
     /// Adds the other's mutations after these.
     pub(crate) fn followed_by(mut self, other: Self) -> Self {
-        let earlier = self.mutations;
-        for Part { table, partition, mutations, .. } in other.parts {
-            let later = mutations.into_iter().map(|(number, it)| (earlier + number, it));
-            self.part(&table, &partition).mutations.extend(later);
-        }
-        Self { mutations: earlier + other.mutations, ..self }
+        self.steps.extend(other.steps);
+        self
     }
 
-    fn part(&mut self, table: &Table, partition: &Bytes) -> &mut Part {
-        let is_it = |part: &Part| part.partition == partition && part.table.is_named_as(table);
+    /// They are in the order in which they were first named. But a fence is checked with the first part, so that
+    /// changes places with the one that was first given a fence.
+    fn into_parts(self, client: &Client) -> Result<Parts, Error> {
+        let mut all = Parts { id: self.id, ..Parts::default() };
+        for (table, step) in self.steps {
+            client.check_owns(&table)?;
+            let part = all.part_for(table, &step)?;
+            match step {
+                Step::Write(_, mutation) => {
+                    all.parts[part].mutations.push((all.mutations, mutation));
+                    all.mutations += 1;
+                }
+                Step::Get(key) => {
+                    all.parts[part].gets.push((all.gets, key));
+                    all.gets += 1;
+                }
+            }
+        }
+        Ok(all)
+    }
+}
+
+impl Parts {
+    fn part_for(&mut self, table: Table, step: &Step) -> Result<usize, Error> {
+        let (Step::Write(partition, _) | Step::Get(pb::Key { partition, .. })) = step;
+        let is_it = |part: &Part| part.partition == partition && part.table.is_named_as(&table);
         let index = self.parts.iter().position(is_it).unwrap_or_else(|| {
             let (table, partition) = (table.clone(), partition.clone());
             self.parts.push(Part { table, partition, mutations: Vec::new(), gets: Vec::new() });
             self.parts.len() - 1
         });
-        if table.fence.is_some() {
-            self.parts[index].table = table.clone();
-        }
-        &mut self.parts[index]
-    }
-
-    /// A fence is checked with the first part.
-    fn put_fenced_part_first(&mut self) -> Result<(), Error> {
-        let Some(first) = self.parts.iter().position(|it| it.table.fence.is_some()) else {
-            return Ok(());
-        };
-        self.parts.swap(0, first);
-        let first = &self.parts[0].table;
-        let is_covered =
-            |it: &Table| it.fence.is_none() || (it.fence == first.fence && it.is_named_as(first));
-        match self.parts.iter().all(|part| is_covered(&part.table)) {
-            true => Ok(()),
-            false => Err(Error::Invalid("a transaction can have one fence, in one table".into())),
+        match (&self.fence, &table.fence) {
+            (_, None) => Ok(index),
+            (None, Some(_)) => {
+                (self.fence, self.parts[index].table) = (table.fence.clone(), table);
+                self.parts.swap(0, index);
+                Ok(0)
+            }
+            (first, next) if first == next && self.parts[0].table.is_named_as(&table) => Ok(index),
+            _ => Err(Error::Invalid("a transaction can have one fence, in one table".into())),
         }
     }
 
     async fn send(&self, may_reorder: bool) -> Result<TransactResponse, Error> {
         let (table, parts) =
             (&self.parts[0].table, Vec::from_iter(self.parts.iter().map(Part::to_message)));
-        let is_read = table.fence.is_none() && !parts.iter().any(pb::Part::has_changes);
-        let (id, fence) = (self.id.clone(), table.fence.clone());
+        let is_read = self.fence.is_none() && !parts.iter().any(pb::Part::has_changes);
+        let (id, fence) = (self.id.clone(), self.fence.clone());
         let request = Request::Transact(pb::TransactRequest { id, parts, may_reorder, fence });
         let response = match self.id {
             Some(_) => table.write_as_numbered(request).await?,
@@ -160,14 +183,10 @@ impl Transaction {
 
 impl Part {
     fn to_message(&self) -> pb::Part {
-        let key = |(_, sort): &(usize, Bytes)| pb::Key {
-            partition: self.partition.clone(),
-            sort: sort.clone(),
-        };
         pb::Part {
             table: self.table.name(),
             mutations: self.mutations.iter().map(|(_, mutation)| mutation.clone()).collect(),
-            gets: self.gets.iter().map(key).collect(),
+            gets: self.gets.iter().map(|(_, key)| key.clone()).collect(),
         }
     }
 }
@@ -175,11 +194,11 @@ impl Part {
 impl Client {
     /// Does all of it at one instant, or changes nothing. It takes effect at most once, however often it is
     /// retried. If this is dropped, it may still take effect.
-    pub async fn transact(&self, mut transaction: Transaction) -> Result<Committed, Error> {
+    pub async fn transact(&self, transaction: Transaction) -> Result<Committed, Error> {
+        let mut transaction = transaction.into_parts(self)?;
         if transaction.parts.is_empty() {
             return Ok(Committed { found: Vec::new(), added: Vec::new() });
         }
-        transaction.put_fenced_part_first()?;
         let mut response = transaction.send(transaction.id.is_none()).await?;
         if let Some(busiest) =
             response.reorder.filter(|&it| (it as usize) < transaction.parts.len())

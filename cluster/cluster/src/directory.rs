@@ -14,11 +14,13 @@ use stratum_stack::{
 use stratum_types::{LogId, NodeId};
 
 use crate::Node;
-use crate::map::{Key, Map};
+use crate::map::{Key, Map, Purpose};
 use crate::split::DATASETS_MAX;
 
 /// Each shard costs every one of its replicas a store, so a slip of the finger must not make many.
 const SHARDS_PER_NODE_MAX: usize = 16;
+/// It decides where things are stored, so it never changes.
+const LASTING_SHARDS_MAX: u32 = 8;
 
 #[async_trait]
 impl<D: Database> Directory<D> for Node {
@@ -87,6 +89,14 @@ impl<D: Database> Directory<D> for Node {
 
     fn home_shard(&self) -> Option<LogId> {
         self.map().default_shard_of(D::NAME)
+    }
+
+    fn lasting_shard(&self, hash: u64) -> Option<LogId> {
+        let map = self.map_for_calls()?;
+        // The founding makes at least so many. The first has the namespace, and is spared if there are others.
+        let others = map.cluster.as_ref()?.shards_per_dataset.clamp(1, LASTING_SHARDS_MAX) - 1;
+        let index = hash.checked_rem(others.into()).map_or(0, |it| 1 + it as u32);
+        map.find_shard(&Purpose::Databases(index))
     }
 
     fn hosts(&self, shard: LogId) -> Hosts {

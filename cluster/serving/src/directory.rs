@@ -60,6 +60,11 @@ pub trait Directory<D: Database>: Send + Sync {
     /// The shard of the default instance of a database that is not sharded, once this node has heard of it.
     fn home_shard(&self) -> Option<LogId>;
 
+    /// A shard that lasts as long as the cluster. Every node gives the same for one hash, once it has heard of it.
+    fn lasting_shard(&self, _hash: u64) -> Option<LogId> {
+        self.home_shard()
+    }
+
     /// Only ever a hint.
     fn hosts(&self, shard: LogId) -> Hosts;
 

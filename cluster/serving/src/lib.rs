@@ -74,7 +74,7 @@ pub use pinned::Pinned;
 pub use propose::Proposing;
 pub use read::{Query, last_hash_of_one_read};
 pub use read_all::{
-    CURSOR_EXTRA_BYTES_MAX, KeyRange, Listing, PAGE_BYTES_MAX, PAGE_ITEMS_MAX, Page,
+    CURSOR_EXTRA_BYTES_MAX, KeyRange, Listing, PAGE_BYTES_MAX, PAGE_ITEMS_MAX, Page, Stamp,
 };
 pub use run_queue::Kind;
 pub use served::Served;

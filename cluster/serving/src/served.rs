@@ -140,12 +140,26 @@ impl<D: Database> Served<D> {
         Self { instance_shard: Some(shard), ..self.clone() }
     }
 
+    /// The same, with the calls that name no place going to a shard that this hash picks for good.
+    pub async fn on_lasting_shard(&self, hash: u64) -> Result<Self, Failure> {
+        let find = || self.shared.directory.lasting_shard(hash);
+        if find().is_none() {
+            self.refresh().await?;
+        }
+        find().map(|shard| self.on_shard(shard)).ok_or_else(late)
+    }
+
     pub fn host(&self) -> &Host {
         &self.shared.host
     }
 
     pub fn cluster(&self) -> Option<ClusterId> {
         self.shared.peers.owner().cluster()
+    }
+
+    /// See [`Directory::last_recovery`]. It changes at a restore too.
+    pub fn last_recovery(&self) -> u64 {
+        self.shared.directory.last_recovery()
     }
 
     pub fn account(&self) -> &Account {

@@ -41,3 +41,11 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [The JSON gateway put several of a watch's answers in one chunk](json-watch-joined-answers.md)
 - [curl lost a refusal that came before its request had ended](early-refusal-was-reset.md)
 - [A Python program could hang as it exited](python-hung-at-exit.md)
+- [Another cluster acknowledged a client's write](old-route-into-another-cluster.md)
+- [A look-up's page, and a transaction's session, passed for a table that was made again](kept-for-a-namesake.md)
+- [A transaction took effect twice, when its retry had the parts in another order](transaction-in-another-order.md)
+- [A write under a stale token took effect, in two ways](stale-fence-held.md)
+- [`transaction` gave results that no serial order gives](transaction-failed-on-stale-reads.md)
+- [Three clients trusted a node below an expired intermediate](clients-below-an-expired-intermediate.md)
+- [An import went on past a restore that had taken rows back](import-resumed-past-a-restore.md)
+- [Five small untruths of clients and commands](small-untruths.md)

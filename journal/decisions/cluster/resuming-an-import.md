@@ -1,6 +1,6 @@
 # When an import may resume
 
-2027-01-01
+2027-01-01. The samples were [later replaced](../../bugs/clients/import-resumed-past-a-restore.md).
 
 **The problem.** The bookmark knew the table's name and a digest of the last 8 MB. An independent check dropped the table,
 made it again and resumed: "imported 500 rows", with 100 there. Reading the code showed three more ways to that end: an

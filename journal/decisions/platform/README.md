@@ -11,3 +11,4 @@
 - [A loglet on etcd](etcd-loglet.md)
 - [Named instances](instances.md)
 - [Every node takes ZooKeeper and etcd clients](relays.md) (replaced)
+- [Claiming the request IDs that callers choose](claiming-request-ids.md)

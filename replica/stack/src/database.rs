@@ -68,6 +68,18 @@ pub trait Database: Send + Sync + 'static {
         Description::default()
     }
 
+    /// For a transaction's part that rests on something which its client has read, and which may change and change
+    /// back: a command that checks only that, and is rejected as this one would be. Another part's rejection is then
+    /// given only for an instant at which this check held.
+    fn premise_of(_command: &Self::Command) -> Option<Self::Command> {
+        None
+    }
+
+    /// Whether a rejection says that what the client has read is no longer so. It then needs no premise to hold.
+    fn is_stale(_command: &Self::Command, _rejection: &Self::Rejection) -> bool {
+        false
+    }
+
     /// For a key that can be watched: how long its changes are kept, and so how long a watcher may
     /// be away. The stack then copies each write of it to a [`ChangeLog`](crate::ChangeLog), as a
     /// part of the command's work. Give all such keys of a dataset the same time.

@@ -175,6 +175,12 @@ features! {
         UnfinishedDatasets,
     }
     Ninth {
+        /// A request ID that a table's caller chose is first claimed at one shard.
+        RequestIdsAreClaimed,
+        /// A transaction's part is tried again, with the others' premises held, before its rejection counts.
+        RejectionsAreConfirmed,
+        /// A look-up's page names its cluster and its table.
+        LookUpPagesAreStamped,
     }
 }
 

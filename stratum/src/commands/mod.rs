@@ -4,6 +4,7 @@ pub(crate) mod access;
 pub(crate) mod backup;
 pub mod bench;
 pub(crate) mod certs;
+mod fencing_tokens;
 pub(crate) mod import;
 pub(crate) mod init;
 pub(crate) mod instance;

@@ -72,13 +72,24 @@ fn an_import_does_not_resume_unless_the_rows_that_it_would_skip_are_there() {
     fs::write(&path, head.replacen("xxx", "yyy", 1) + &line(20, 0)).unwrap();
     assert!(complaint(&cluster, &import).contains("has changed before line 21"));
     fs::write(&path, head + &line(20, 0)).unwrap();
-    assert!(complaint(&other, &import).contains("lacks rows"));
+    assert!(complaint(&other, &import).contains("another cluster"));
     for verb in ["drop", "create"] {
         printed(&cluster, &arguments(&[verb, "t"]));
     }
     assert!(complaint(&cluster, &import).contains("an earlier table"));
     assert_eq!(printed(&cluster, &[&import[..], &["--restart"]].concat()), "imported 21 rows\n");
     assert_eq!(rows(&cluster, "t").len(), 21);
+}
+
+#[test]
+fn if_absent_takes_the_first_of_two_lines_however_far_apart_they_are() {
+    let cluster = start(1, &[]);
+    let path = cluster.folder().join("rows.jsonl");
+    let chunk = String::from_iter((2..20).map(|index| line(index, 500_000)));
+    fs::write(&path, [line(0, 0), line(1, 0), line(1, 1), chunk, line(0, 1)].concat()).unwrap();
+    printed(&cluster, &arguments(&["create", "t"]));
+    printed(&cluster, &arguments(&["import", "t", path.to_str().unwrap(), "--if-absent"]));
+    assert_eq!(rows(&cluster, "t").iter().filter(|row| row["columns"]["padding"] == "").count(), 2);
 }
 
 #[test]

@@ -2,8 +2,7 @@
 """The export of a table whose rows all have a time to live (a day) is imported into a scratch cluster, and stops at a bad line.
 The line is mended, and the same command is given to the real cluster, whose table is empty.
 
-docs/table-import.md: it goes on only if "the table is the same one, and it still has a sample of the rows". Rows that expire were never
-sampled, so it skipped the earlier lines, and said that all were imported. With CONTROL=1 the rows do not expire.
+It must not skip the earlier lines there. With CONTROL=1 the rows do not expire.
 """
 import json
 import os

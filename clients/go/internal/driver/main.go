@@ -17,6 +17,7 @@ import (
 var errorNames = map[string]error{
 	"OutcomeUnknown": stratum.ErrOutcomeUnknown, "Refused": stratum.ErrRefused, "Overloaded": stratum.ErrOverloaded,
 	"Invalid": stratum.ErrInvalid, "NoSuchTable": stratum.ErrNoSuchTable, "Denied": stratum.ErrDenied, "Fenced": stratum.ErrFenced,
+	"Duplicate": stratum.ErrDuplicate, "Failed": errFailed,
 }
 
 type order struct {
@@ -43,7 +44,9 @@ func main() {
 					names += name
 				}
 			}
-			if err != nil {
+			if unmet, isUnmet := errors.AsType[*stratum.ConditionError](err); isUnmet {
+				fmt.Println(o.tag, "ConditionFailed", unmet.Mutation)
+			} else if err != nil {
 				fmt.Printf("%s %s %q\n", o.tag, names, err)
 			} else {
 				fmt.Println(o.tag, "ok", answer)
@@ -87,6 +90,13 @@ func (o order) serve(client *stratum.Client) (any, error) {
 			}
 			fmt.Println(o.tag, "ok", strings.Join(words, ","))
 		}
+	case "create":
+		_, err := client.CreateTable(ctx, o.partition, 0)
+		return "", err
+	case "transact":
+		return o.transact(ctx, client)
+	case "transaction":
+		return o.transaction(ctx, client)
 	case "close":
 		return "", client.Close()
 	}

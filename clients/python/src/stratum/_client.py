@@ -60,17 +60,18 @@ class Client:
         """Does all of it at one instant, or changes nothing. It takes effect at most once, however it is retried.
 
         `once` is an ID of the caller's own: a `new_session`, and a number from 1. Any process may then send the
-        very same transaction again, as after a crash, and gets the first answer. An error other than
-        `ConditionFailed` says nothing of the earlier calls. Its partitions keep their order, so name the busiest first.
+        same transaction again, as after a crash, and gets the first answer. An error other than
+        `ConditionFailed` says nothing of the earlier calls. Its partitions keep the order of the first try, so name
+        the busiest first.
         """
-        return transaction._run(once)
+        return transaction._run(self._nodes, once)
 
     def transaction(self, body: Callable[[Draft], Result]) -> Result:
         """Runs `body`, and makes its writes if all that it read is still so. Otherwise it runs it again.
 
-        What the body raises is passed on only if that too rests on rows of one instant.
+        A failure of the writes, or what the body raises, counts only if that too rests on rows of one instant.
         """
-        return run(body, self._timeout)
+        return run(body, self._nodes, self._timeout)
 
     def new_session(self) -> bytes:
         """For the caller to keep. Open it after creating the tables.

@@ -3,13 +3,15 @@
 import random
 import time
 from collections.abc import Callable
+from dataclasses import replace
 from typing import TypeVar
 
-from ._errors import ConditionFailed, Unavailable
+from ._errors import ConditionFailed, Error, NoSuchTable, OutcomeUnknown, Unavailable
 from ._mutations import Check, Mutation
+from ._nodes import Nodes
 from ._rows import Key, Row, to_bytes
 from ._table import Table
-from ._transaction import Transaction
+from ._transaction import Transaction, check_is_of
 
 Result = TypeVar("Result")
 
@@ -20,54 +22,70 @@ _PAUSE_MAX = 0.25
 class Draft:
     """One run of the body of `Client.transaction`."""
 
-    def __init__(self) -> None:
+    def __init__(self, nodes: Nodes) -> None:
+        self._nodes = nodes
         self._read: dict[tuple[str, bytes, bytes], Row | None] = {}
+        # As for a missing table. The body has seen that, too.
+        self._failed_gets = 0
         # That each row is still as it was read.
         self._checks = Transaction()
         self._changes = Transaction()
 
     def get(self, table: Table, partition: Key, sort: Key = "") -> Row | None:
         """It does not show this run's own writes. Rows may be from different instants, but then the run does not count."""
+        check_is_of(self._nodes, table)
         name = (table.name, to_bytes(partition), to_bytes(sort))
         if name not in self._read:
-            row = self._read[name] = table.get(partition, sort)
+            try:
+                row = self._read[name] = table.get(partition, sort)
+            except Error:
+                self._failed_gets += 1
+                raise
             self._checks.write(table, partition, Check(sort, if_version=row.version if row else 0))
-        return self._read[name]
+        row = self._read[name]
+        return row and replace(row, columns=dict(row.columns))
 
     def write(self, table: Table, partition: Key, *mutations: Mutation) -> None:
         """It is sent once the body has returned."""
         self._changes.write(table, partition, *mutations)
 
     def _commit(self) -> bool:
-        """Gives False if a row that was read has changed."""
-        if not self._changes._writes:
+        """Gives False if the run does not count."""
+        if not self._changes._steps:
             return self._is_from_one_instant()
         whole, count = Transaction(), len(self._read)
-        whole._writes = self._checks._writes + self._changes._writes
+        whole._steps = self._checks._steps + self._changes._steps
         try:
-            whole._run()
+            whole._run(self._nodes)
         except ConditionFailed as failure:
-            # The body's own condition may come from a row that has changed too.
             if failure.mutation < count or not self._still_holds():
                 return False
             raise ConditionFailed(failure.mutation - count, failure.row) from None
+        except (OutcomeUnknown, Unavailable):
+            raise
+        except Error:
+            # The writes may have been made from a row that had changed by then.
+            if not self._still_holds():
+                return False
+            raise
         return True
 
     def _is_from_one_instant(self) -> bool:
-        return len(self._read) < 2 or self._still_holds()
+        """One get is so by itself."""
+        return len(self._read) + self._failed_gets < 2 or self._still_holds()
 
     def _still_holds(self) -> bool:
         try:
-            self._checks._run()
-        except ConditionFailed:
+            self._checks._run(self._nodes)
+        except (ConditionFailed, NoSuchTable):
             return False
         return True
 
 
-def run(body: Callable[[Draft], Result], timeout: float) -> Result:
+def run(body: Callable[[Draft], Result], nodes: Nodes, timeout: float) -> Result:
     deadline, pause = time.monotonic() + timeout, _PAUSE_MIN
     while True:
-        draft = Draft()
+        draft = Draft(nodes)
         try:
             result = body(draft)
         except Exception:

@@ -16,6 +16,13 @@ class Mutation:
     if_version: int | None = None
     only_if: Sequence[Condition] = ()
 
+    def __post_init__(self) -> None:
+        """What the caller does to its own values from now on changes nothing."""
+        if isinstance(self.only_if, list):
+            object.__setattr__(self, "only_if", list(self.only_if))
+        if isinstance(self, Put | Update):
+            object.__setattr__(self, "columns", dict(self.columns))
+
     def _message(self, partition: Key) -> pb.Mutation:
         key, conditions = to_key(partition, self.sort), to_conditions(self.only_if)
         return pb.Mutation(key=key, if_version=self.if_version, conditions=conditions, **self._change())

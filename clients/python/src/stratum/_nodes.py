@@ -9,6 +9,7 @@ from collections.abc import Callable, Collection, Iterable
 
 import grpc
 
+from ._cluster import Cluster
 from ._errors import Invalid, Unavailable
 from ._tls import Credentials, Tls, Trust
 from ._tunnel import Tunnel
@@ -74,6 +75,7 @@ class Nodes:
             raise Invalid("TLS needs Unix sockets, which this Python lacks; on Windows, use WSL")
         self._lock = threading.Lock()
         self._is_closed = False
+        self.cluster = Cluster(self._seeds)
         self._credentials = Credentials(tls) if tls else None
         self._trust = self._credentials.trust if self._credentials else None
         self._next_reload = time.monotonic() + _RELOAD_SECONDS

@@ -11,6 +11,8 @@ from google.protobuf.message import Message
 from grpc import StatusCode
 
 from . import _errors as errors
+from . import table_pb2 as pb
+from ._cluster import FOREIGN_NODE
 from ._nodes import SERVICE, Node, Nodes
 
 Reply = TypeVar("Reply", bound=Message)
@@ -94,7 +96,7 @@ class Retry:
             send: grpc.UnaryUnaryMultiCallable[bytes, bytes]
             try:
                 send = node.channel.unary_unary(SERVICE + method)
-                return reply.FromString(send(encoded, timeout=self.attempt_timeout()))
+                return reply.FromString(send(encoded, timeout=self.attempt_timeout(), metadata=nodes.cluster.metadata()))
             except grpc.RpcError as failure:
                 code, why = failure.code(), failure.details() or ""
                 retry_after = _retry_after(failure)
@@ -105,9 +107,13 @@ class Retry:
             is_foreign = code == StatusCode.INVALID_ARGUMENT and "issue that session" in why
             if code == StatusCode.FAILED_PRECONDITION or is_foreign:
                 raise SessionExpired(why, node.address)
-            self.after(node, code, why, retry_after)
+            self.after(nodes, node, code, why, retry_after)
+            if self.is_in_doubt and isinstance(request, pb.TransactRequest) and request.may_reorder:
+                # Only the first part's shard would know that an earlier attempt took effect.
+                request.may_reorder = False
+                encoded = request.SerializeToString()
 
-    def after(self, node: Node, code: StatusCode, why: str, retry_after: float = 0.0) -> None:
+    def after(self, nodes: Nodes, node: Node, code: StatusCode, why: str, retry_after: float = 0.0) -> None:
         """Waits until it is time for another attempt, or raises why there will be none."""
         if code == StatusCode.UNIMPLEMENTED:
             why = why or f"{node.address} is too old for this call; upgrade it"
@@ -116,8 +122,12 @@ class Retry:
             raise errors.Duplicate(why)
         if code in _FINAL:
             raise self._give_up(_FINAL[code], why)
-        is_overloaded = code == StatusCode.RESOURCE_EXHAUSTED
-        if not is_overloaded:
+        # gRPC itself gives this code to a stream that was reset.
+        is_overloaded = code == StatusCode.RESOURCE_EXHAUSTED and "RST_STREAM" not in why
+        if why.startswith(FOREIGN_NODE):
+            nodes.cluster.note_refusal(node.address, why)
+            node.avoid()
+        elif not is_overloaded:
             # A transport that breaks says the same as a refusal, so that proves nothing.
             self.is_in_doubt = self._changes
             self._timeouts += code == StatusCode.DEADLINE_EXCEEDED

@@ -61,7 +61,8 @@ class Routes:
     def _fetch(self) -> None:
         retry = Retry(_FETCH_TIMEOUT, patience=_FETCH_PATIENCE)
         with contextlib.suppress(Error, SessionExpired):
-            routes = retry.call(self._nodes, "Routes", self._request, pb.RoutesResponse).routes
-            self._nodes.learn(address for route in routes for address in route.writers)
-            self._routes = sorted(routes, key=lambda route: route.last_hash)
+            answer = retry.call(self._nodes, "Routes", self._request, pb.RoutesResponse)
+            self._nodes.cluster.learn(answer.cluster)
+            self._nodes.learn(address for route in answer.routes for address in route.writers)
+            self._routes = sorted(answer.routes, key=lambda route: route.last_hash)
         self._fresh_until = time.monotonic() + _AGE_MAX

@@ -56,15 +56,9 @@ class Writer:
     def transact(
         self, request: pb.TransactRequest, timeout: float, hinted: Callable[[], Iterable[str]]
     ) -> pb.TransactResponse:
-        def send(retry: Retry) -> pb.TransactResponse:
-            response = retry.call(self._nodes, "Transact", request, pb.TransactResponse, hinted)
-            if not (response.reorder and retry.is_in_doubt):
-                return response
-            # Only the first part's shard would know that an earlier attempt took effect.
-            request.may_reorder = False
-            return retry.call(self._nodes, "Transact", request, pb.TransactResponse, hinted)
-
-        return self._once(request, timeout, send)
+        return self._once(
+            request, timeout, lambda retry: retry.call(self._nodes, "Transact", request, pb.TransactResponse, hinted)
+        )
 
     def _once(
         self, request: pb.WriteRequest | pb.TransactRequest, timeout: float, send: Callable[[Retry], Reply]

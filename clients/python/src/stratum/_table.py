@@ -12,7 +12,7 @@ from google.protobuf.message import Message
 from . import table_pb2 as pb
 from ._changes import change_table
 from ._conditions import Condition
-from ._errors import ConditionFailed, Invalid, VersionDiffers
+from ._errors import ConditionFailed, Invalid, OutcomeUnknown, Unavailable, VersionDiffers
 from ._mutations import Add, Delete, Mutation, Put, Update, Written
 from ._nodes import Nodes
 from ._retry import Reply, Retry
@@ -202,7 +202,7 @@ class Table:
         """Unless it is told not to, it waits for as long as the index takes to build."""
         request = pb.CreateIndexRequest(table=self.name, column=column)
         change_table(self._nodes, self._timeout, request)
-        while wait and self.describe().indexes.get(column) is False:
+        while wait and self._describe_after_change().indexes.get(column) is False:
             time.sleep(_INDEX_POLL)
 
     def drop_index(self, column: str) -> None:
@@ -219,7 +219,7 @@ class Table:
         request = pb.CreateGlobalIndexRequest(table=self.name, columns=columns, unique=unique)
         change_table(self._nodes, self._timeout, request)
         while wait:
-            index = next((it for it in self.describe().global_indexes if set(it.columns) == set(columns)), None)
+            index = next((it for it in self._describe_after_change().global_indexes if set(it.columns) == set(columns)), None)
             if index is None:
                 raise Invalid("the index was dropped before it was built")
             if index.ready:
@@ -235,6 +235,13 @@ class Table:
         """Keeps each change for this long, so that the table can be watched. None stops that."""
         request = pb.ConfigureFeedRequest(table=self.name, retention_ms=to_ms(keep))
         change_table(self._nodes, self._timeout, request)
+
+    def _describe_after_change(self) -> Description:
+        """`Unavailable` would say that nothing has changed."""
+        try:
+            return self.describe()
+        except Unavailable as error:
+            raise OutcomeUnknown(f"the index was made, and may not be built yet; call again to wait: {error}") from None
 
     def _read(
         self, method: str, request: Message, reply: type[Reply], partition: bytes = b""

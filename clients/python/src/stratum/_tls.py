@@ -1,6 +1,7 @@
 """A client's certificates, and the certificates that it must not trust."""
 
 import contextlib
+import math
 import re
 import ssl
 from collections.abc import Iterable, Iterator
@@ -60,6 +61,17 @@ class Trust:
             level = {it for it in issuers if not _has_issued(it, it)}
         return False
 
+    def end_of_chain(self, verified: list[bytes]) -> float:
+        """A verified chain ends at the first certificate that is among the authorities. Those above that count too.
+
+        A root's dates are only its own word, so they do not, and nor do those of its copy that another has signed.
+        """
+        *below, anchor = map(x509.load_der_x509_certificate, verified)
+        authorities = set(_parse_all(self.context.get_ca_certs(binary_form=True)))
+        roots = [it for it in authorities if it.subject == it.issuer]
+        intermediates = {it for it in authorities if not any(_has_key_of(root, it) for root in roots)}
+        return min([*map(_end_of, below), _end_of_path(anchor, intermediates - {anchor})])
+
 
 class Credentials:
     """Follows the files. `trust` becomes another object whenever they change.
@@ -113,9 +125,19 @@ class Credentials:
         return revoked
 
 
-def end_of(certificate: x509.Certificate) -> float:
+def _end_of(certificate: x509.Certificate) -> float:
     """It is good for all of its last second."""
     return certificate.not_valid_after_utc.timestamp() + 1
+
+
+def _end_of_path(lowest: x509.Certificate, others: set[x509.Certificate]) -> float:
+    """Of the one through the `others` that lasts longest."""
+    issuers = {it for it in others if _has_issued(it, lowest)}
+    return min(_end_of(lowest), max((_end_of_path(it, others - issuers) for it in issuers), default=math.inf))
+
+
+def _has_key_of(root: x509.Certificate, other: x509.Certificate) -> bool:
+    return root.subject == other.subject and _has_issued(other, root)
 
 
 def _parse_all(encoded: Iterable[bytes]) -> Iterator[x509.Certificate]:

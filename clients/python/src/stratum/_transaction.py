@@ -2,10 +2,12 @@
 
 from dataclasses import dataclass, field, replace
 from functools import partial
+from itertools import count
 
 from . import table_pb2 as pb
 from ._errors import ConditionFailed, Invalid, OutcomeUnknown
-from ._mutations import Add, Mutation
+from ._mutations import Mutation
+from ._nodes import Nodes
 from ._retry import Retry, SessionExpired
 from ._rows import Key, Row, from_row, to_bytes, to_key
 from ._table import Table
@@ -25,54 +27,64 @@ class _Part:
 
     table: Table
     partition: bytes
-    mutations: dict[int, Mutation] = field(default_factory=dict)
-    gets: dict[int, Key] = field(default_factory=dict)
+    mutations: dict[int, pb.Mutation] = field(default_factory=dict)
+    gets: dict[int, pb.Key] = field(default_factory=dict)
 
     def message(self) -> pb.Part:
-        mutations = [it._message(self.partition) for it in self.mutations.values()]
-        gets = [to_key(self.partition, sort) for sort in self.gets.values()]
-        return pb.Part(table=self.table.name, mutations=mutations, gets=gets)
+        return pb.Part(table=self.table.name, mutations=self.mutations.values(), gets=self.gets.values())
+
+
+def check_is_of(nodes: Nodes, table: Table) -> None:
+    """Another client may be of another cluster, and a transaction goes to one."""
+    if table._nodes is not nodes:
+        raise Invalid("a transaction's tables must be of the client that runs it")
 
 
 class Transaction:
-    """Mutations and gets in up to 100 partitions of any tables, for `Client.transact`."""
+    """Mutations and gets in up to 100 partitions of any of one client's tables, for `Client.transact`."""
 
     def __init__(self) -> None:
-        self._writes: list[tuple[Table, bytes, Mutation]] = []
-        self._gets: list[tuple[Table, bytes, Key]] = []
+        self._steps: list[tuple[Table, bytes, pb.Mutation | pb.Key]] = []
 
     def write(self, table: Table, partition: Key, *mutations: Mutation) -> "Transaction":
         """All conditions are checked before any change. A failure counts the mutations from the first added.
 
         If the table is `fenced`, so is the transaction.
         """
-        self._writes += [(table, to_bytes(partition), mutation) for mutation in mutations]
+        self._steps += [(table, to_bytes(partition), mutation._message(partition)) for mutation in mutations]
         return self
 
     def get(self, table: Table, partition: Key, sort: Key = "") -> "Transaction":
-        self._gets.append((table, to_bytes(partition), sort))
+        self._steps.append((table, to_bytes(partition), to_key(partition, sort)))
         return self
 
-    def _parts(self) -> list[_Part]:
-        """A fenced one comes first, since that is where a fence is checked."""
-        parts: dict[tuple[str, bytes], _Part] = {}
-        fenced = [(table, partition) for table, partition, _ in [*self._writes, *self._gets] if table._fence]
-        if any((table.name, table._fence) != (fenced[0][0].name, fenced[0][0]._fence) for table, _ in fenced):
-            raise Invalid("a transaction can have one fence, in one table")
+    def _parts(self, nodes: Nodes) -> list[_Part]:
+        """They are in the order in which they were first named.
 
-        def part_of(table: Table, partition: bytes) -> _Part:
-            return parts.setdefault((table.name, partition), _Part(table, partition))
-
+        But a fence is checked with the first part, so that changes places with the one that was first given a fence.
+        """
+        named: dict[tuple[str, bytes], _Part] = {}
+        fenced: _Part | None = None
+        mutations, gets = count(), count()
+        for table, partition, step in self._steps:
+            check_is_of(nodes, table)
+            part = named.setdefault((table.name, partition), _Part(table, partition))
+            if table._fence and not fenced:
+                fenced, part.table = part, table
+            elif table._fence and fenced and (table.name, table._fence) != (fenced.table.name, fenced.table._fence):
+                raise Invalid("a transaction can have one fence, in one table")
+            if isinstance(step, pb.Key):
+                part.gets[next(gets)] = step
+            else:
+                part.mutations[next(mutations)] = step
+        parts = list(named.values())
         if fenced:
-            part_of(*fenced[0])
-        for number, (table, partition, mutation) in enumerate(self._writes):
-            part_of(table, partition).mutations[number] = mutation
-        for number, (table, partition, sort) in enumerate(self._gets):
-            part_of(table, partition).gets[number] = sort
-        return list(parts.values())
+            at = parts.index(fenced)
+            parts[0], parts[at] = fenced, parts[0]
+        return parts
 
-    def _run(self, once: tuple[bytes, int] | None = None) -> Committed:
-        parts = self._parts()
+    def _run(self, nodes: Nodes, once: tuple[bytes, int] | None = None) -> Committed:
+        parts = self._parts(nodes)
         if not parts:
             return Committed([], [])
         response = _send(parts, once, may_reorder=once is None)
@@ -87,10 +99,10 @@ class Transaction:
         for part, result in zip(parts, response.results, strict=True):
             gets = zip(part.gets, result.gets, strict=True)
             found |= {number: from_row(it.row) for number, it in gets if it.HasField("row")}
-            adds = [number for number, it in part.mutations.items() if isinstance(it, Add)]
+            adds = [number for number, it in part.mutations.items() if it.HasField("add")]
             added.update(zip(adds, result.rows, strict=True))
         rows = [replace(from_row(added[number]), version=0) for number in sorted(added)]
-        return Committed([found.get(number) for number in range(len(self._gets))], rows)
+        return Committed([found.get(number) for number in range(sum(len(it.gets) for it in parts))], rows)
 
 
 def _send(parts: list[_Part], once: tuple[bytes, int] | None, *, may_reorder: bool) -> pb.TransactResponse:

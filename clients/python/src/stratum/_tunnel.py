@@ -21,7 +21,7 @@ from concurrent.futures import Future, InvalidStateError
 
 from cryptography import x509
 
-from ._tls import Trust, end_of
+from ._tls import Trust
 
 # A name's next address is tried once the last has had so long, as in RFC 8305.
 _HEAD_START_SECONDS = 0.25
@@ -65,8 +65,9 @@ class Tunnel:
             try:
                 from_node, to_node = await self._connect()
                 ends.callback(to_node.transport.abort)
-                chain = map(x509.load_der_x509_certificate, _chain(to_node, "get_verified_chain"))
-                end = min(map(end_of, chain))
+                end = self._trust.end_of_chain(_chain(to_node, "get_verified_chain"))
+                if end <= time.time():
+                    raise ValueError("an authority above the node's certificate has expired")
             except (OSError, ValueError) as error:
                 self.failure = str(error)
                 return

@@ -92,7 +92,7 @@ class Watch:
             send: grpc.UnaryStreamMultiCallable[bytes, bytes]
             try:
                 send = node.channel.unary_stream(SERVICE + "Watch")
-                self._open = node, send(self._request.SerializeToString())
+                self._open = node, send(self._request.SerializeToString(), metadata=self._nodes.cluster.metadata())
             except ValueError:
                 # Another thread has just closed the channel.
                 return None
@@ -117,7 +117,7 @@ class Watch:
             alarm.cancel()
         self._open = None
         if not self._is_closed:
-            retry.after(node, code, why)
+            retry.after(self._nodes, node, code, why)
         return None
 
     def _accept(self, response: pb.WatchResponse) -> Batch:

@@ -17,8 +17,7 @@ use stratum_stack::{
 };
 use stratum_types::wire::Wire;
 
-pub use self::cursor::CURSOR_EXTRA_BYTES_MAX;
-use self::cursor::Stamp;
+pub use self::cursor::{CURSOR_EXTRA_BYTES_MAX, Stamp};
 use self::share::{Room, Share, ShareQuery};
 use crate::fan_out::{Asking, OnSlice};
 use crate::limits::over_budget;
@@ -102,7 +101,7 @@ impl<D: Database> Served<D> {
         // As a part of the query, of its job, and of the first key that a shard looks for.
         let _charge = self.account.try_hold(3 * cursor.len()).map_err(over_budget)?;
         let items = if limit == 0 { PAGE_ITEMS_MAX } else { limit.min(PAGE_ITEMS_MAX) };
-        let (from, given) = cursor::parse(cursor).unzip();
+        let (from, given) = Stamp::split_from(cursor).unzip();
         let (from, room) = (
             Bytes::copy_from_slice(from.unwrap_or_default()),
             Room { items, bytes: PAGE_BYTES_MAX },
@@ -119,10 +118,7 @@ impl<D: Database> Served<D> {
         }
         let read = |dataset: Arc<Dataset>| async move {
             if !fits(&dataset) {
-                return Err(FailureKind::Invalid.because(format!(
-                    "the page is of another listing or cluster, or {name:?} has been dropped and \
-                     made again; begin with the first page"
-                )));
+                return Err(Stamp::misfit(name));
             }
             let Share { items, next } = match L::IS_IN_HASH_ORDER {
                 true => self.first_share(&dataset, query).await?,

@@ -14,7 +14,7 @@ use stratum_stack::FailureKind::{
     Aborted, Held, Moved, OutcomeUnknown, OverBudget, Overloaded, Unavailable,
 };
 use stratum_stack::{
-    Attachments, Database, Failure, Handle, Outcome, Place, Priority, Tag, decode_answer,
+    Attachments, Database, Failure, Feature, Handle, Outcome, Place, Priority, Tag, decode_answer,
 };
 use tokio::sync::oneshot;
 
@@ -78,6 +78,8 @@ struct Coordinating<D: Database> {
 
 /// An attempt that has taken effect, and whose other parts have yet to hear so.
 type Committed<D> = (Coordinating<D>, Vec<Vote>);
+/// A command, with the number of the part whose place it is for.
+type Numbered<D> = (usize, Arc<<D as Database>::Command>);
 /// See [`Decision::split_from`].
 type Decided = (Option<Decision>, Bytes);
 
@@ -159,10 +161,17 @@ impl<D: Database> Call<D> {
         let (decider, began) = (self.parts.places[0], self.served.host().now());
         let mut coordinating = Coordinating::begin(&self.served, &self.replica, decider, age)?;
         let attempt = coordinating.attempt;
-        let tally = coordinating.prepare(&self.parts, deadline).await;
+        let others = (1..self.parts()).zip(self.parts.others.iter().cloned());
+        let tally = coordinating.prepare(&self.parts, others, deadline).await;
         self.has_waited |= coordinating.has_waited;
         let Tally::Accepted { votes, .. } = &tally else {
             coordinating.abort();
+            let (attempt, tally) = match self.premises_of_rejection(&tally) {
+                Some((part, premises)) => {
+                    Box::pin(self.confirm(part, premises, age, deadline)).await?
+                }
+                None => (attempt, tally),
+            };
             return match tally {
                 Tally::Failed(why) if matches!(why.kind, Aborted | Overloaded | Unavailable) => {
                     Err(why)
@@ -196,6 +205,50 @@ impl<D: Database> Call<D> {
             _ => coordinating.abort(),
         }
         Ok((decided?, None))
+    }
+
+    /// The part that was rejected, and the [premises](Database::premise_of) of the others, if any have yet to be seen
+    /// to hold at that instant.
+    fn premises_of_rejection(&self, tally: &Tally) -> Option<(usize, Vec<Numbered<D>>)> {
+        let Tally::Rejected { part, answer, .. } = tally else { return None };
+        let (rejected, Parts { first, others, .. }) = (*part as usize, &*self.parts);
+        if !self.served.common_format().has(Feature::RejectionsAreConfirmed)
+            || D::is_stale(&others[rejected - 1], &decode_answer::<D>(answer).ok()?.err()?)
+        {
+            return None;
+        }
+        let commands = [&first.command].into_iter().chain(others.iter().map(Arc::as_ref));
+        let premises = commands.enumerate().filter(|&(part, _)| part != rejected);
+        let premises = premises.filter_map(|(part, it)| Some((part, Arc::new(D::premise_of(it)?))));
+        Some((rejected, Vec::from_iter(premises))).filter(|(_, all)| !all.is_empty())
+    }
+
+    /// An attempt that changes nothing. It holds the premises, and only then tries the rejected part again.
+    async fn confirm(
+        &mut self,
+        rejected: usize,
+        premises: Vec<Numbered<D>>,
+        age: Age,
+        deadline: Instant,
+    ) -> Result<(Attempt, Tally), Failure> {
+        self.served.host().mark("transaction.rejection_tried_again");
+        self.has_waited = true;
+        let parts = &self.parts;
+        let mut holding = Coordinating::begin(&self.served, &self.replica, parts.places[0], age)?;
+        let mut tally = holding.prepare(parts, premises.into_iter(), deadline).await;
+        if let Tally::Accepted { .. } = tally {
+            let again = (rejected, parts.others[rejected - 1].clone());
+            tally = match holding.prepare(parts, [again].into_iter(), deadline).await {
+                Tally::Accepted { .. } => Tally::Failed(Aborted.because("its rows keep changing")),
+                Tally::Rejected { part, answer, .. } => {
+                    Tally::Rejected { part, answer, rests_on_intents: true }
+                }
+                failed @ Tally::Failed(_) => failed,
+            };
+        }
+        let attempt = holding.attempt;
+        holding.abort();
+        Ok((attempt, tally))
     }
 
     /// It joins the queue only if the place is held, and then sends nothing in vain.
@@ -247,9 +300,14 @@ impl<D: Database> Coordinating<D> {
     }
 
     /// It ends at the first part that is not accepted.
-    async fn prepare(&mut self, parts: &Parts<D>, deadline: Instant) -> Tally {
-        let (count, now) = (parts.others.len(), self.served.host().now());
-        for (part, command) in (1..).zip(&parts.others) {
+    async fn prepare(
+        &mut self,
+        parts: &Parts<D>,
+        commands: impl ExactSizeIterator<Item = Numbered<D>>,
+        deadline: Instant,
+    ) -> Tally {
+        let (count, now) = (commands.len(), self.served.host().now());
+        for (part, command) in commands {
             let (served, place) = (self.served.within(deadline.max(now) - now), parts.places[part]);
             let is_guarded = place.dataset == parts.places[0].dataset;
             let mut attachments =
@@ -257,9 +315,9 @@ impl<D: Database> Coordinating<D> {
             attachments.set_sender(parts.first.attachments.sender());
             let prepare = Prepare::<D> {
                 attempt: self.attempt,
-                command: command.clone(),
+                command,
                 attachments,
-                is_alone: count == 1,
+                is_alone: count == 1 && self.taken.is_empty(),
             };
             self.preparing.push(async move {
                 (part, place, served.perform_at_leader(place, &prepare).await)
@@ -273,7 +331,7 @@ impl<D: Database> Coordinating<D> {
                     accepted.push((part, vote, answer));
                 }
                 Ok(Prepared::Rejected { answer }) => {
-                    return Tally::Rejected { part: part as u32, answer };
+                    return Tally::Rejected { part: part as u32, answer, rests_on_intents: false };
                 }
                 Err(Failure { kind: OutcomeUnknown, .. }) => {
                     let why = format!("the shard of part {part} did not answer in time; try again");

@@ -6,12 +6,14 @@ use std::time::Duration;
 use hyper_util::rt::TokioIo;
 use stratum_tls::{Dialer, Stream};
 use tokio::io::{AsyncRead, AsyncWrite};
+use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, Endpoint};
 
+use crate::ClusterName;
 use crate::limits::{CONNECTION_WINDOW, FRAME_BYTES_MAX, MESSAGE_BYTES_MAX, STREAM_WINDOW};
 use crate::pb::table_store_client::TableStoreClient;
 
-pub type Stub = TableStoreClient<Channel>;
+pub type Stub = TableStoreClient<InterceptedService<Channel, ClusterName>>;
 
 /// A firewall may forget a connection and tell nobody. One with a call under way is pinged after so
 /// much silence, and is given up after as much again.
@@ -22,6 +24,11 @@ pub trait Dial: Clone + Send + Sync + 'static {
     type Connection: AsyncRead + AsyncWrite + Send + Unpin + 'static;
 
     fn dial(&self, address: &str) -> impl Future<Output = io::Result<Self::Connection>> + Send;
+
+    /// The cluster that the calls on those connections are for.
+    fn cluster(&self) -> ClusterName {
+        ClusterName::default()
+    }
 }
 
 impl Dial for Dialer {
@@ -53,11 +60,11 @@ fn stub_with_window(address: &str, dial: impl Dial, window_bytes: u32) -> Stub {
         .initial_stream_window_size(STREAM_WINDOW)
         .initial_connection_window_size(window_bytes)
         .max_frame_size(FRAME_BYTES_MAX);
-    let address = address.to_owned();
+    let (address, cluster) = (address.to_owned(), dial.cluster());
     let connector = tower::service_fn(move |_| {
         let (dial, address) = (dial.clone(), address.clone());
         async move { dial.dial(&address).await.map(TokioIo::new) }
     });
-    Stub::new(endpoint.connect_with_connector_lazy(connector))
+    TableStoreClient::with_interceptor(endpoint.connect_with_connector_lazy(connector), cluster)
         .max_decoding_message_size(MESSAGE_BYTES_MAX)
 }

@@ -4,6 +4,7 @@ use std::error::Error;
 
 use tonic::{ConnectError, Status};
 
+use crate::ClusterName;
 use crate::limits::WRITE_BYTES_MAX;
 use crate::pb::{Code, Failure};
 
@@ -77,8 +78,11 @@ impl From<Status> for Failure {
     fn from(status: Status) -> Self {
         let code = match Code::standing_for(status.code()) {
             _ if causes(&status).any(<dyn Error>::is::<ConnectError>) => Code::Refused,
+            _ if ClusterName::in_refusal(status.message()).is_some() => Code::Refused,
             // A transport that breaks says the same as a refusal, so that proves nothing.
             Some(Code::Refused) | None => Code::OutcomeUnknown,
+            // The library makes this of a stream that was reset, too.
+            Some(Code::Overloaded) if status.source().is_some() => Code::OutcomeUnknown,
             Some(code) => code,
         };
         Self {

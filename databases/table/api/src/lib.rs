@@ -4,6 +4,7 @@
 //! pipeline, for a client and for a node that forwards.
 
 mod batch;
+mod cluster_name;
 mod codec;
 mod connect;
 mod failure;
@@ -15,6 +16,7 @@ mod routes;
 pub mod shallow;
 
 pub use batch::{Batch, BatchWriter};
+pub use cluster_name::ClusterName;
 pub use connect::{Dial, Stub, stub, wide_stub};
 pub use link::{Link, Lost, Patience};
 

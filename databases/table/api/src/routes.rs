@@ -21,7 +21,7 @@ impl RoutesRequest {
         let same = pairs.filter(|(_, (now, known))| now == *known);
         let unchanged = same.fold(0, |bits, (slice, _)| bits | 1 << slice);
         routes.retain(|route| !is_among(route, unchanged, slices));
-        RoutesResponse { routes, unchanged }
+        RoutesResponse { routes, unchanged, cluster: String::new() }
     }
 
     /// All the routes, in order, given the answer to this request and what it was made from.

@@ -11,20 +11,23 @@ use prost::Message;
 use stratum_access::{Keys, Permit};
 use stratum_host::Instant;
 use stratum_serving::{Call, Calls, Effect, FromSettings, Owed, Replies, Served};
-use stratum_stack::{Answer, Attachments, Dataset};
+use stratum_stack::{Answer, Dataset};
 use stratum_table_api::pb::call::Request;
 use stratum_table_api::pb::{Failure, Mutation};
 use stratum_table_api::shallow::reply::Response;
 use stratum_types::wire;
 
-use super::global::look_ups::{LookUp, Next};
+use super::global::look_ups::{self, LookUp, Next};
 use super::global::writes::minds;
 use super::metering::{self, Admission, Grouping};
 use super::outbox::Outbox;
 use super::plain_get::PlainGet;
 use super::plain_look_up::PlainLookUp;
 use super::reads::Read;
-use super::{Frontend, checks, find, global, rights, transactions, translate, writes};
+use super::writes::Prepared;
+use super::{
+    Frontend, Tables, checks, claims, find, global, rights, transactions, translate, writes,
+};
 use crate::state::global::GlobalIndex;
 use crate::{Command, Table};
 
@@ -266,7 +269,15 @@ impl Exchange {
                     tickets.end_with(answer).map(Response::Transact)
                 });
             }
-            Request::LookUp(request) => {
+            Request::LookUp(mut request) => {
+                if let Some(stamp) = look_ups::take_stamp(&mut request)
+                    && stamp != look_ups::stamp_of(self.served(), table.id)
+                {
+                    let served = self.served().clone();
+                    return self.await_reply(owed, async move {
+                        Err(look_ups::refuse_page(&served, &request.table, stamp).await)
+                    });
+                }
                 let checked = self.frontend.tables.check_format();
                 let came = self.calls.expect_second_read();
                 let indexes = self.indexes.get(table, global::indexes_of).map_or(&[][..], |it| it);
@@ -285,13 +296,15 @@ impl Exchange {
             }
         };
         match (prepared, refusal) {
-            (Ok((command, attachments)), None) if self.may_change_global_index(table, &command) => {
-                self.write_indexed(owed, command, attachments);
-            }
-            (Ok((command, attachments)), None) => self.calls.propose(owed, command, attachments),
-            (Ok((command, attachments)), Some(why)) => {
+            (Ok(Prepared { command, attachments, .. }), Some(why)) => {
                 self.calls.recall(owed, command, attachments, why)
             }
+            (Ok(write), None) => match self.may_change_global_index(table, &write.command) {
+                false if write.unclaimed.is_none() => {
+                    self.calls.propose(owed, write.command, write.attachments)
+                }
+                is_indexed => self.write_in_steps(owed, write, is_indexed),
+            },
             (Err(failure), _) => self.outbox.refuse(self.calls.withdraw(owed), failure),
         }
     }
@@ -300,16 +313,26 @@ impl Exchange {
         self.indexes.get(table, global::indexes_of).is_some_and(|indexes| minds(indexes, write))
     }
 
-    fn write_indexed(&mut self, mut owed: Owed, write: Command, attachments: Attachments) {
-        // It is copied for each of its steps, and most such writes have two or three parts.
-        if !self.calls.admit_more(&mut owed, 3 * (wire::size(&write) + PART_BYTES)) {
+    /// For one that may change a global index, or whose ID must be claimed.
+    fn write_in_steps(&mut self, mut owed: Owed, write: Prepared, is_indexed: bool) {
+        let Prepared { command, attachments, unclaimed } = write;
+        // An indexed one is copied for each of its steps, and most such writes have two or three parts.
+        let bytes = if is_indexed { 3 * (wire::size(&command) + PART_BYTES) } else { PART_BYTES };
+        if !self.calls.admit_more(&mut owed, bytes) {
             return self.outbox.shed(self.calls.withdraw(owed));
         }
-        let tables = self.frontend.tables.by(self.permit.account());
-        self.long_calls.push(Box::pin(async move {
-            let answer = tables.write(write, attachments).await;
-            (owed, answer.map(Ended::Written).map_err(translate))
-        }));
+        let Tables(served) = self.frontend.tables.by(self.permit.account());
+        let writing = async move {
+            if let Some(id) = unclaimed {
+                claims::claim(&served, id, std::slice::from_ref(&command)).await?;
+            }
+            match is_indexed {
+                true => Tables(served).write(command, attachments).await,
+                false => served.propose(command).with_all(attachments).await,
+            }
+        };
+        let ended = |answer: Result<_, _>| (owed, answer.map(Ended::Written).map_err(translate));
+        self.long_calls.push(Box::pin(writing.map(ended)));
     }
 }
 

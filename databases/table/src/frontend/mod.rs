@@ -5,10 +5,11 @@
 //! in the `outbox`. A `pipeline` feeds one exchange from a stream, `service` is the gRPC methods,
 //! and `server` gathers them. `tables` has the calls that concern a whole table, and `watch` is one
 //! more. `global` has all that a global index adds to those. `json` makes the same calls for HTTP.
-//! `restoring` fills a table from a backup.
+//! `claims` keeps a caller's own request IDs apart, and `restoring` fills a table from a backup.
 
 mod batch_get;
 mod checks;
+mod claims;
 mod exchange;
 mod global;
 mod json;
@@ -69,6 +70,11 @@ impl Frontend {
             host,
             secret,
         }
+    }
+
+    /// Its ID, as clients have it. It is empty until this node has joined one.
+    fn cluster(&self) -> String {
+        self.served.cluster().map(|it| it.to_string()).unwrap_or_default()
     }
 }
 

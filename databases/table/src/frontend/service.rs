@@ -64,7 +64,8 @@ impl TableStore for Service {
             let Frontends { readers, writers } = self.0.served.frontends_of_shard(range.shard);
             pb::Route { first_hash: range.first_hash, last_hash: range.last_hash, readers, writers }
         });
-        Ok(Response::new(request.get_ref().answer(routes.collect())))
+        let answer = request.get_ref().answer(routes.collect());
+        Ok(Response::new(pb::RoutesResponse { cluster: self.0.cluster(), ..answer }))
     }
 
     async fn get(&self, request: Request<pb::GetRequest>) -> Answer<shallow::GetResponse> {

@@ -86,6 +86,7 @@ impl Tables {
             takes_row_ends: true,
             global_indexes: self.describe_global_indexes(table, global_indexes).await?,
             unfinished: table.operation().map(|it| it.what.clone()).unwrap_or_default(),
+            history: self.0.cluster().map_or(0, |it| it.0 ^ self.0.last_recovery()),
         })
     }
 

@@ -9,7 +9,7 @@ use stratum_table_api::pb::{self, Code, Failure};
 use stratum_table_api::shallow::{GetResponse, PartResult, TransactResponse, Unmet};
 
 use super::global::writes::minds;
-use super::{Frontend, Terms, find, global, translate, writes};
+use super::{Frontend, Terms, claims, find, global, translate, writes};
 use crate::{Rejection, Table, Written};
 
 /// Sets the `version` of the `Row` that it follows to zero.
@@ -24,49 +24,67 @@ pub(super) async fn answer(
 ) -> Result<TransactResponse, Failure> {
     let (pb::TransactRequest { id, parts, may_reorder, fence }, served) =
         (request, frontend.served.by(permit.account()));
-    let (mut terms, mut commands, mut is_indexed) =
-        (Terms::default(), Vec::with_capacity(parts.len()), false);
+    let (mut tables, mut commands) =
+        (Vec::with_capacity(parts.len()), Vec::with_capacity(parts.len()));
     for pb::Part { table, mutations, gets } in parts {
         let table = find(&served, &table).await?;
-        let command = writes::conditional(table.id, mutations, gets)?;
-        if commands.is_empty() {
-            terms = Terms {
-                attachments: writes::attachments(&frontend, &permit, &table, (&id, &fence))?,
-                fence: fence.as_ref().map(|lock| writes::fence(table.id, lock)),
-                // A fence is of the first part's table, so that must stay first.
-                may_reorder: may_reorder && fence.is_none(),
-                refusal: refusal.clone(),
-            };
-        }
-        is_indexed |= minds(&global::indexes_of(&table), &command);
-        commands.push(command);
+        commands.push(writes::conditional(table.id, mutations, gets)?);
+        tables.push(table);
     }
-    let count = commands.len();
+    let first = &tables[0];
+    let (attachments, unclaimed) = writes::attachments(&frontend, &permit, first, (&id, &fence))?;
+    for (id, table) in id.iter().cycle().zip(&tables).filter(|(_, it)| it.id != first.id) {
+        writes::write_id(&frontend, &permit, table, id)?;
+    }
+    let terms = Terms {
+        attachments,
+        fence: fence.as_ref().map(|lock| writes::fence(first.id, lock)),
+        // A fence is of the first part's table, so that must stay first.
+        may_reorder: may_reorder && fence.is_none() && unclaimed.is_none(),
+        refusal,
+    };
+    let is_indexed =
+        tables.iter().zip(&commands).any(|(table, it)| minds(&global::indexes_of(table), it));
+    let mut order = Vec::from_iter(0..commands.len());
+    if let Some(id) = unclaimed {
+        order = Box::pin(claims::claim(&served, id, &commands)).await.map_err(translate)?;
+        if fence.is_some() && tables[order[0]].id != first.id {
+            return Err(translate(claims::used()));
+        }
+        let mut given = Vec::from_iter(commands.into_iter().map(Some));
+        commands = order.iter().filter_map(|&part| given[part].take()).collect();
+    }
     let transacted = match is_indexed {
         true => Box::pin(frontend.tables.by(permit.account()).transact(commands, terms)).await,
         false => terms.begin(&served, commands).await,
     };
-    response(transacted.map_err(translate)?, count)
+    response(transacted.map_err(translate)?, &order)
 }
 
-/// It may have had more `parts` than its client gave it, for global indexes. So may an earlier try.
-fn response(transacted: Transacted<Table>, parts: usize) -> Result<TransactResponse, Failure> {
+/// `order` has the client's number of each part that was sent. More may have followed, for global indexes, in this
+/// try or in an earlier one.
+fn response(transacted: Transacted<Table>, order: &[usize]) -> Result<TransactResponse, Failure> {
     let not_applied = TransactResponse::default();
+    let given = |part: usize| order.get(part).copied().unwrap_or(part) as u32;
     Ok(match transacted {
         Transacted::Applied(all) => {
-            let results = all.into_iter().take(parts).enumerate().map(result).collect();
+            let mut results = vec![PartResult::default(); order.len()];
+            order
+                .iter()
+                .zip(all.into_iter().enumerate())
+                .for_each(|(&at, it)| results[at] = result(it));
             TransactResponse { applied: true, results, ..not_applied }
         }
         Transacted::Rejected { part, rejection: Rejection::Unmet { mutation, row } } => {
             let unmet = Some(Unmet { mutation: mutation as u32, row });
-            TransactResponse { failed_part: part as u32, unmet, ..not_applied }
+            TransactResponse { failed_part: given(part), unmet, ..not_applied }
         }
         Transacted::Rejected {
             rejection: whole @ (Rejection::Duplicate(_) | Rejection::TooManyEntries),
             ..
         } => return Err(Code::Invalid.because(whole.to_string())),
         Transacted::Rejected { part, rejection } => {
-            return Err(Code::Invalid.because(format!("in part {part}, {rejection}")));
+            return Err(Code::Invalid.because(format!("in part {}, {rejection}", given(part))));
         }
         Transacted::Reorder { part } => {
             TransactResponse { reorder: Some(part as u32), ..not_applied }

@@ -9,7 +9,7 @@ use stratum_table_api::pb::{self, Code};
 use stratum_table_api::shallow::{Unmet, WriteResponse, reply::Response};
 
 use super::outbox::Outbox;
-use super::{Frontend, checks, translate};
+use super::{Frontend, checks, claims, translate};
 use crate::{Change, Columns, Command, Mutation, Rejection, Table, Written};
 
 const REPLY_WRITE: u32 = 4;
@@ -17,19 +17,29 @@ const RESPONSE_APPLIED: u32 = 1;
 const RESPONSE_VERSION: u32 = 2;
 const RESPONSE_ROW: u32 = 3;
 
+/// A plain write that is ready to be sent.
+pub(super) struct Prepared {
+    pub command: Command,
+    pub attachments: Attachments,
+    /// Its ID, if that must first be [claimed](claims).
+    pub unclaimed: Option<WriteId>,
+}
+
 /// The request must have passed [`checks::request`].
 pub(super) fn prepare(
     frontend: &Frontend,
     permit: &Permit,
     dataset: &Dataset,
     write: pb::WriteRequest,
-) -> Result<(Command, Attachments), pb::Failure> {
-    let attachments = attachments(frontend, permit, dataset, (&write.id, &write.fence))?;
+) -> Result<Prepared, pb::Failure> {
+    let (attachments, unclaimed) =
+        attachments(frontend, permit, dataset, (&write.id, &write.fence))?;
     let first_key = write.mutations.first().and_then(|first| first.key.as_ref());
     let partition = first_key.map(|key| key.partition.clone()).unwrap_or_default();
     let mutations = write.mutations.into_iter().map(mutation);
     let mutations = mutations.collect::<Result<_, _>>()?;
-    Ok((Command::Write { table: dataset.id, partition, mutations }, attachments))
+    let command = Command::Write { table: dataset.id, partition, mutations };
+    Ok(Prepared { command, attachments, unclaimed })
 }
 
 /// The same for a `ConditionalWrite`.
@@ -38,14 +48,16 @@ pub(super) fn prepare_conditional(
     permit: &Permit,
     dataset: &Dataset,
     write: pb::WriteRequest,
-) -> Result<(Command, Attachments), pb::Failure> {
+) -> Result<Prepared, pb::Failure> {
     if !frontend.served.common_format().has(Feature::ValueConditions) {
         let why =
             "conditions on values need format 8; upgrade every node, and finalize the upgrade";
         return Err(Code::Refused.because(why));
     }
-    let attachments = attachments(frontend, permit, dataset, (&write.id, &write.fence))?;
-    Ok((conditional(dataset.id, write.mutations, Vec::new())?, attachments))
+    let (attachments, unclaimed) =
+        attachments(frontend, permit, dataset, (&write.id, &write.fence))?;
+    let command = conditional(dataset.id, write.mutations, Vec::new())?;
+    Ok(Prepared { command, attachments, unclaimed })
 }
 
 pub(super) fn conditional(
@@ -61,15 +73,18 @@ pub(super) fn conditional(
     Ok(Command::WriteIf { table, partition, mutations, conditions, gets })
 }
 
+/// Also gives the ID, if it must first be claimed.
 pub(super) fn attachments(
     frontend: &Frontend,
     permit: &Permit,
     dataset: &Dataset,
     (id, lock): (&Option<pb::WriteId>, &Option<pb::Fence>),
-) -> Result<Attachments, pb::Failure> {
-    let mut attachments = Attachments::default();
+) -> Result<(Attachments, Option<WriteId>), pb::Failure> {
+    let (mut attachments, mut unclaimed) = (Attachments::default(), None);
     if let Some(id) = id {
-        attachments.attach(write_id(frontend, permit, dataset, id)?);
+        let parsed = write_id(frontend, permit, dataset, id)?;
+        attachments.attach(parsed);
+        unclaimed = claims::is_needed(&frontend.served, id).then_some(parsed);
     }
     if let Some(lock) = lock {
         match lock.is_shard_local {
@@ -77,10 +92,10 @@ pub(super) fn attachments(
             false => attachments.attach(fence(dataset.id, lock)),
         }
     }
-    Ok(attachments)
+    Ok((attachments, unclaimed))
 }
 
-fn write_id(
+pub(super) fn write_id(
     frontend: &Frontend,
     permit: &Permit,
     table: &Dataset,

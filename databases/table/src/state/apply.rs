@@ -101,6 +101,10 @@ impl Database for Table {
                 let needs_clock_poll = rows.iter().any(|(_, put)| has_ttl(put));
                 return Description { kind: 2, needs_clock_poll, ..Description::default() };
             }
+            &Command::ClaimId { digest, .. } => {
+                let (priority, digest) = (Priority::Cleanup, Some(digest));
+                return Description { priority, digest, ..Description::default() };
+            }
             _ => return Description { priority: Priority::Cleanup, ..Description::default() },
         };
         let adds = |it: &Mutation| !matches!(it.change, None | Some(Change::Delete));
@@ -123,6 +127,14 @@ impl Database for Table {
             },
             ..Description::default()
         }
+    }
+
+    fn premise_of(command: &Command) -> Option<Command> {
+        command.checks_of_absence()
+    }
+
+    fn is_stale(command: &Command, rejection: &Rejection) -> bool {
+        matches!(*rejection, Rejection::Unmet { mutation, .. } if command.only_checks_version(mutation))
     }
 
     /// A condition on a version that was lost must never hold again.
@@ -231,6 +243,7 @@ fn apply<B: AsRef<[u8]>>(
             build::note_filled(txn, place.dataset, index, (next, obstacle))?;
         }
         Command::Load { table, rows } => return load(txn, table, &rows),
+        Command::ClaimId { order, .. } => return Ok(Written { order, ..Written::default() }),
         Command::Configure { table, settings } => features::configure(txn, table, settings)?,
         Command::Discard { table } => features::discard(txn, table)?,
         Command::Chore { table } => chores::run(txn, table)?,

@@ -62,6 +62,9 @@ pub enum Command<B = Bytes, M = Vec<Mutation<B>>> {
     /// one range of some copy of the map. It takes none once the table has had settings, so a late
     /// copy cannot undo a client's write.
     Load { table: DatasetId, rows: Vec<(B, Mutation<B>)> },
+    /// Changes nothing, and answers with `order`, which its session then keeps under the `digest` of a request.
+    /// From format 9 on.
+    ClaimId { digest: u64, order: Bytes },
 }
 
 /// A command whose bytes are still those of its entry.
@@ -96,6 +99,40 @@ impl Command {
             | Self::PlannedWrite { mutations, .. } => mutations,
             _ => &[],
         }
+    }
+
+    /// The checks that some rows are absent. Unlike a version, that can hold again after it has not.
+    /// Each keeps its number among the mutations.
+    pub(crate) fn checks_of_absence(&self) -> Option<Self> {
+        let (Self::WriteIf { table, partition, mutations, .. }
+        | Self::PlannedWrite { table, partition, mutations, .. }) = self
+        else {
+            return None;
+        };
+        let is_kept = |it: &Mutation| it.change.is_none() && it.if_version == Some(0);
+        let nothing = Mutation { sort: Bytes::new(), if_version: None, change: None };
+        let checks = mutations[..=mutations.iter().rposition(is_kept)?].iter();
+        let mutations =
+            Vec::from_iter(checks.map(|it| if is_kept(it) { it } else { &nothing }.clone()));
+        let (conditions, gets) = (vec![Conditions::default(); mutations.len()], Vec::new());
+        Some(Self::WriteIf {
+            table: *table,
+            partition: partition.clone(),
+            mutations,
+            conditions,
+            gets,
+        })
+    }
+
+    /// Whether that mutation does nothing but check a row's version.
+    pub(crate) fn only_checks_version(&self, mutation: usize) -> bool {
+        let (Self::WriteIf { mutations, conditions, .. }
+        | Self::PlannedWrite { mutations, conditions, .. }) = self
+        else {
+            return false;
+        };
+        mutations.get(mutation).is_some_and(|it| it.change.is_none())
+            && conditions.get(mutation).is_some_and(|it| it.count() == 0)
     }
 
     /// For a write.
@@ -158,6 +195,8 @@ pub struct Written {
     pub found: Vec<Bytes>,
     /// How many rows a `Load` took.
     pub loaded: u32,
+    /// That of a `ClaimId`.
+    pub order: Bytes,
 }
 
 /// Where there is a `mutation`, it is the place of the one at fault, from zero.

@@ -274,7 +274,7 @@ impl Cluster {
 
     /// A plain gRPC client of one node, with gRPC's usual limit on what it receives.
     pub async fn stub(&self, node: u32) -> Stub {
-        TableStoreClient::new(self.channel(node).await)
+        TableStoreClient::with_interceptor(self.channel(node).await, Default::default())
     }
 }
 

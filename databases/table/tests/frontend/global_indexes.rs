@@ -226,7 +226,7 @@ async fn a_retry_gets_its_first_answer_though_it_would_now_move_other_entries() 
         (cluster.client(&[1]).table(TABLE), open_session(&mut cluster.stub(1).await).await);
     let mut pipeline = Pipeline::open(cluster.stub(NO_REPLICA).await).await;
     let adding = |request, partition| {
-        let id = Some(pb::WriteId { session: session.clone(), request, settled_below: 0 });
+        let id = Some(pb::WriteId { session: session.clone(), request, ..Default::default() });
         Request::Write(pb::WriteRequest { id, ..write([add(partition, "", "v", 1)]) })
     };
     let requests = [adding(1, "a"), adding(2, "b"), adding(3, "a"), adding(4, "c")];

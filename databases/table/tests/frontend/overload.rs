@@ -9,10 +9,11 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use stratum_client::{Client, Dialer, Error, Settings};
 use stratum_layers::sessions;
+use stratum_table_api::Link;
 use stratum_table_api::pb::call::Request;
 use stratum_table_api::pb::reply::Response;
+use stratum_table_api::pb::table_store_client::TableStoreClient;
 use stratum_table_api::pb::{self, Code};
-use stratum_table_api::{Link, Stub};
 use stratum_types::NodeId;
 use tokio::time::Instant;
 
@@ -172,7 +173,8 @@ async fn a_flood_of_sessions_from_one_address_leaves_another_its_answers() {
     let elsewhere = Some([127, 0, 0, 2].into());
     let endpoint =
         tonic::transport::Endpoint::from_shared(format!("http://{}", cluster.node(1).address));
-    let mut greedy = Stub::new(endpoint.unwrap().local_address(elsewhere).connect().await.unwrap());
+    let channel = endpoint.unwrap().local_address(elsewhere).connect().await.unwrap();
+    let mut greedy = TableStoreClient::with_interceptor(channel, Default::default());
     for _ in 0..20 {
         let session = open_session(&mut greedy).await;
         let _may_have_expired = greedy.write(count(session)).await;

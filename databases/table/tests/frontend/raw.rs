@@ -61,7 +61,7 @@ pub fn numbered(
     request: u64,
     settled_below: u64,
 ) -> pb::WriteRequest {
-    let id = pb::WriteId { session: session.clone(), request, settled_below };
+    let id = pb::WriteId { session: session.clone(), request, settled_below, claim: false };
     pb::WriteRequest { id: Some(id), ..write }
 }
 

@@ -87,7 +87,7 @@ async fn a_bad_transaction_gets_advice_changes_nothing_and_holds_nothing() {
 async fn a_retry_gets_the_first_answer_at_any_node_and_another_use_of_its_id_is_refused() {
     let cluster = Cluster::start().await;
     let session = open_session(&mut cluster.stub(1).await).await;
-    let id = Some(pb::WriteId { session, request: 1, settled_below: 0 });
+    let id = Some(pb::WriteId { session, request: 1, ..Default::default() });
     let once = pb::TransactRequest { id: id.clone(), ..counting() };
     let first = cluster.stub(1).await.transact(once.clone()).await.unwrap().into_inner();
     for node in [2, NO_REPLICA] {
@@ -105,6 +105,48 @@ async fn a_retry_gets_the_first_answer_at_any_node_and_another_use_of_its_id_is_
 }
 
 #[tokio::test]
+async fn a_retry_with_its_parts_in_another_order_gets_the_first_answer_in_its_own_order() {
+    let cluster = Cluster::start().await;
+    let session = open_session(&mut cluster.stub(1).await).await;
+    let id =
+        |request| pb::WriteId { session: session.clone(), request, settled_below: 1, claim: true };
+    let send = async |node, request, parts: Vec<pb::Part>| {
+        let transaction =
+            pb::TransactRequest { id: Some(id(request)), may_reorder: true, ..of(parts) };
+        cluster.stub(node).await.transact(transaction).await.unwrap().into_inner()
+    };
+    let mut parts = counting().parts;
+    parts.push(part([add("third", "s", "v", 7)]));
+    let mut first = send(1, 1, parts.clone()).await;
+    for node in [2, NO_REPLICA] {
+        parts.rotate_left(1);
+        first.results.rotate_left(1);
+        assert_eq!(send(node, 1, parts.clone()).await, first);
+    }
+    assert_eq!(counts(&cluster.client(&[1]).table(TABLE)).await, [1, 1]);
+
+    parts[0].mutations[0].if_version = Some(u64::MAX);
+    assert_eq!(send(1, 2, parts.clone()).await.failed_part, 0);
+    parts.reverse();
+    assert_eq!(send(2, 2, parts).await.failed_part, 2);
+}
+
+#[tokio::test]
+async fn a_later_parts_failure_is_not_told_if_a_row_that_must_be_absent_is_there() {
+    let cluster = Cluster::start().await;
+    let mut stub = cluster.stub(NO_REPLICA).await;
+    let (claim, host) = (partition_on(0), partition_on(1));
+    let absent = pb::Mutation { key: key(&claim, "s"), if_version: Some(0), ..Default::default() };
+    let failing = pb::Mutation { if_version: Some(7), ..add(&host, "s", "v", 1) };
+    let both = of([part([add(&claim, "t", "v", 1), absent]), part([failing])]);
+    let blamed = |it: pb::TransactResponse| (it.failed_part, it.unmet.unwrap().mutation);
+    assert_eq!(blamed(stub.transact(both.clone()).await.unwrap().into_inner()), (1, 0));
+    stub.write(write([add(&claim, "s", "v", 1)])).await.unwrap();
+    assert_eq!(blamed(stub.transact(both).await.unwrap().into_inner()), (0, 1));
+    assert_eq!(counts(&cluster.client(&[1]).table(TABLE)).await, [1, 0]);
+}
+
+#[tokio::test]
 async fn a_transaction_of_one_part_and_that_plain_write_are_one_request() {
     let cluster = Cluster::start().await;
     let session = open_session(&mut cluster.stub(1).await).await;
@@ -112,7 +154,7 @@ async fn a_transaction_of_one_part_and_that_plain_write_are_one_request() {
     let condition = pb::Condition { column: "w".into(), test: Test::Absent.into(), value: None };
     let adding = pb::Mutation { conditions: vec![condition], ..add(&partition_on(0), "s", "v", 1) };
     for request in [1, 2] {
-        let id = Some(pb::WriteId { session: session.clone(), request, settled_below: 0 });
+        let id = Some(pb::WriteId { session: session.clone(), request, ..Default::default() });
         let plain = pb::WriteRequest { id: id.clone(), ..write([adding.clone()]) };
         let transaction = pb::TransactRequest { id, ..of([part([adding.clone()])]) };
         if request == 2 {

@@ -103,6 +103,18 @@ impl SessionId {
         Ok(())
     }
 
+    /// The same for all of a session's requests, and random.
+    pub fn hash(&self) -> u64 {
+        self.name.random / Owner::COUNT
+    }
+
+    /// Another session of the same client, for notes about this one's requests. They then do not pass for those
+    /// requests' answers at a shard that has both. It has no signature, so it cannot be given out.
+    pub fn for_claims(self) -> Self {
+        let name = Name { random: self.name.random ^ 1 << 63, ..self.name };
+        Self { name, signature: Signature::default(), ..self }
+    }
+
     /// Its fields, and then their signature. A later format may put more fields before that.
     pub fn to_bytes(&self) -> Vec<u8> {
         [&self.fields()[..], &self.signature].concat()

@@ -80,13 +80,12 @@ pub enum Prepared {
 #[derive(Serialize, Deserialize)]
 pub enum Tally {
     /// In the order of the parts, from the second.
-    Accepted {
-        votes: Vec<Vote>,
-        answers: Vec<Bytes>,
-    },
+    Accepted { votes: Vec<Vote>, answers: Vec<Bytes> },
     Rejected {
         part: u32,
         answer: Bytes,
+        /// The answer counts only if the attempt's intents lasted until it was given. From format 9 on.
+        rests_on_intents: bool,
     },
     /// It is the outcome, unless the request has had an answer.
     Failed(Failure),

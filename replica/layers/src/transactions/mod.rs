@@ -157,21 +157,24 @@ impl Transactions {
     fn decide(&self, txn: &mut LayerTxn, attempt: Attempt, tally: Tally, rest: Entry) -> Applied {
         let noted =
             |verdict, answer: Bytes| with_note(&Decision { attempt: attempt.id, verdict }, &answer);
-        let (votes, answers) = match tally {
-            Tally::Accepted { votes, answers } => (votes, answers),
-            Tally::Rejected { part, answer } => {
-                let admitted = check_admitted(txn, rest)?;
-                return Ok(admitted.map(|()| noted(Verdict::Rejected { part }, answer)));
-            }
-            Tally::Failed(failure) => return Ok(check_admitted(txn, rest)?.and(Err(failure))),
-        };
         // A recovery may have lost the entry that raised the floor.
         let is_late = {
             let rows = self.rows.lock();
             attempt.id.since < rows.floor || attempt.era != rows.era
         };
+        let (votes, answers) = match tally {
+            Tally::Accepted { votes, answers } => (votes, answers),
+            Tally::Rejected { rests_on_intents: true, .. } if is_late => {
+                return rest.reject(txn, late());
+            }
+            Tally::Rejected { part, answer, .. } => {
+                let admitted = check_admitted(txn, rest)?;
+                return Ok(admitted.map(|()| noted(Verdict::Rejected { part }, answer)));
+            }
+            Tally::Failed(failure) => return Ok(check_admitted(txn, rest)?.and(Err(failure))),
+        };
         let outcome = match () {
-            () if is_late => rest.reject(txn, Aborted.because("the transaction took too long"))?,
+            () if is_late => rest.reject(txn, late())?,
             () if txn.is_closed(attempt.decider.dataset)? => rest.reject(txn, closed())?,
             () => txn.as_part_of(attempt.id.random, |txn| rest.apply(txn))?,
         };
@@ -302,6 +305,10 @@ fn check_admitted(txn: &mut LayerTxn, command: Entry) -> Result<Result<(), Failu
 
 fn stripe_of(place: Place) -> usize {
     place.hash as usize % STRIPES
+}
+
+fn late() -> Failure {
+    Aborted.because("the transaction took too long")
 }
 
 fn closed() -> Failure {

@@ -14,6 +14,7 @@ use super::interrupts::Interrupts;
 use super::job::Job;
 use super::queue::Queue;
 use super::{at, retrying};
+use crate::commands::fencing_tokens;
 
 /// From this timeout up, a node that cannot renew a session stops answering within a third of it.
 /// So with a check every tenth, a session lasts for over half of its timeout after any check.
@@ -40,7 +41,7 @@ impl Claim<'_> {
             }
         };
         let (token, certain_until) = self.check(&node).await?;
-        let mut job = Job::start(command, token)?;
+        let mut job = Job::start(command, fencing_tokens::variables(path, token.try_into()?)?)?;
         let mut losing = std::pin::pin!(self.until_in_doubt(&node, certain_until));
         loop {
             tokio::select! {

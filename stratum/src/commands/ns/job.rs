@@ -32,10 +32,10 @@ pub(super) struct Job {
 }
 
 impl Job {
-    pub fn start(words: &[String], token: i64) -> anyhow::Result<Self> {
+    pub fn start(words: &[String], variables: [(&str, String); 2]) -> anyhow::Result<Self> {
         let (program, arguments) = words.split_first().context("name a command after `--`")?;
         let (mut command, has_group) = (Command::new(program), !stdin().is_terminal());
-        command.args(arguments).env("STRATUM_FENCING_TOKEN", token.to_string());
+        command.args(arguments).envs(variables);
         if has_group {
             command.process_group(0);
         }

@@ -123,8 +123,8 @@ impl Args {
                 let partition = partition.as_deref().map(|name| self.key(name)).transpose()?;
                 let watch = partition.map_or_else(Watch::table, Watch::partition);
                 let watch = match after.as_deref().map(hex::decode) {
-                    Some(Ok(cursor)) => watch.after(cursor),
-                    Some(Err(_)) => bail!("the cursor is not one that a watch printed"),
+                    Some(Ok(cursor)) if !cursor.is_empty() => watch.after(cursor),
+                    Some(_) => bail!("the cursor is not one that a watch printed"),
                     None if *only_changes => watch,
                     None => watch.with_rows(),
                 };

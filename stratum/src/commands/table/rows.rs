@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{anyhow, bail};
 use clap::Parser;
 use serde_json::json;
 use stratum_client::{Client, Error, Mutation, Row, Table, Transaction, Value};
 
 use super::{Args, notation};
+use crate::commands::fencing_tokens;
 
 /// What stands between two `--and`s.
 #[derive(Parser)]
@@ -101,19 +102,9 @@ pub(super) struct Condition {
     /// Only if no later holder of this lock has written
     #[arg(long, value_name = "LOCK")]
     fence: Option<String>,
-    /// This holder's token for --fence [default: STRATUM_FENCING_TOKEN, which `stratum ns lock` sets]
+    /// This holder's token for --fence [default: that of the `stratum ns lock` on this path, around this command]
     #[arg(long, requires = "fence")]
     token: Option<u64>,
-}
-
-impl Condition {
-    /// The environment's is read only for `--fence`, since a holder may make other writes too.
-    fn token(&self) -> anyhow::Result<u64> {
-        let inherited = || std::env::var("STRATUM_FENCING_TOKEN").ok()?.parse().ok();
-        self.token
-            .or_else(inherited)
-            .context("--fence needs --token, or a number in STRATUM_FENCING_TOKEN")
-    }
 }
 
 /// A get has no mutation.
@@ -200,7 +191,8 @@ impl Args {
         let mutation = condition.only_if.iter().cloned().fold(mutation, Mutation::only_if);
         let mutation = condition.if_version.into_iter().fold(mutation, Mutation::if_version);
         if let Some(lock) = &condition.fence {
-            table = table.fenced(lock, condition.token()?);
+            table = table
+                .fenced(lock, condition.token.map_or_else(|| fencing_tokens::inherited(lock), Ok)?);
         }
         Ok(Step { table, key, mutation: Some(mutation) })
     }

@@ -10,6 +10,8 @@
 //! | `get` | the sum, or 0 |
 //! | `scan` | the partition's sort keys with commas between, read two to a page |
 //! | `watch` | for each batch of the table's changes, `PARTITION=SUM` with commas between |
+//! | `create` | none. It creates the table that `PARTITION` names |
+//! | `transact`, `transaction` | the sums that its gets saw, and then those that the adds of `transact` left, with commas between. `PARTITION` has [the steps](super::scripted_transactions), likewise. The message of `ConditionFailed` is the mutation's number |
 //! | `close` | none. The Rust client is never closed while it has a call |
 
 use std::io::{BufRead, BufReader, Write};
@@ -83,7 +85,7 @@ impl Answers {
 impl Driver {
     pub fn start(language: Language, node: &str) -> Self {
         match language {
-            Language::Rust => Self::Here(rust::Driver::new(node)),
+            Language::Rust => Self::Here(rust::Driver::new(node.split(','))),
             Language::Go => Self::spawn(go::driver().arg(node)),
             Language::Python => Self::spawn(python::python().args(["tests/driver.py", node])),
             Language::Java => Self::spawn(java::driver().arg(node)),

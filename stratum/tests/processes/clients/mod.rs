@@ -6,8 +6,10 @@ mod go;
 mod java;
 mod python;
 mod rust;
+mod scripted_clusters;
 mod scripted_failures;
 mod scripted_node;
+mod scripted_transactions;
 
 use std::process::Command;
 

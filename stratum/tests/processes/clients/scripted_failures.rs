@@ -9,7 +9,7 @@ use tokio::net::TcpSocket;
 use super::driver::{Driver, Language, Order, PATIENCE};
 use super::scripted_node::ScriptedNode;
 use super::scripted_node::Step::{
-    self, Apply, Disown, End, Fail, FallSilent, HangUp, Hold, Postpone,
+    self, Apply, Disown, End, Fail, FallSilent, HangUp, Hold, Postpone, Reset,
 };
 
 const UNKNOWN: &str = "OutcomeUnknown";
@@ -25,6 +25,7 @@ const BRIEF: Duration = Duration::from_secs(2);
 super::for_every_client!(
     retries_a_write_under_its_first_id,
     never_says_that_a_write_in_doubt_changed_nothing,
+    takes_no_reset_for_a_refusal,
     names_the_failure_of_a_write_that_changed_nothing,
     waits_as_long_as_a_quota_says,
     replaces_a_session_that_has_expired,
@@ -98,6 +99,18 @@ fn never_says_that_a_write_in_doubt_changed_nothing(language: Language) {
         scene.client.call(Order::new("close", "all")).value();
         assert_eq!(write.next().outcome, UNKNOWN);
         assert_eq!(scene.write(&[Apply], PATIENCE), ("Invalid".into(), Vec::new()));
+    }
+}
+
+fn takes_no_reset_for_a_refusal(language: Language) {
+    let scene = Scene::new(language);
+    for verb in ["add", "create"] {
+        let outcome = |first| {
+            let name = scene.node.script(&[first, Fail(Code::Denied)]);
+            scene.client.call(Order::new(verb, &name)).outcome
+        };
+        assert_eq!(outcome(Reset), UNKNOWN, "{verb}");
+        assert!(comes_true(|| outcome(Fail(Code::Overloaded)) == "Denied"), "{verb}");
     }
 }
 

@@ -1,7 +1,6 @@
-//! A node that opens sessions, and treats each attempt at a write as a script says.
+//! A node that opens sessions, and treats each attempt at a write, a get or a transaction as a script says.
 
 use std::collections::VecDeque;
-use std::convert::Infallible;
 use std::future::{pending, ready};
 use std::sync::Arc;
 
@@ -10,6 +9,7 @@ use hyper::body::Incoming;
 use hyper::server::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use parking_lot::Mutex;
+use stratum_table_api::ClusterName;
 use stratum_table_api::pb::{self, Code, call, reply, value};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
@@ -18,6 +18,11 @@ use tonic::server::Grpc;
 use tonic::{Request, Response, Status, Streaming};
 use tonic_prost::ProstCodec;
 use tower::service_fn;
+
+use super::scripted_transactions::Conversation;
+
+/// Stands for [`Step::Reset`] on its way out. A pipeline just ends with it.
+const RESET: tonic::Code = tonic::Code::DataLoss;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Step {
@@ -30,6 +35,8 @@ pub enum Step {
     Disown,
     /// It ends the call, or the whole pipeline, with a status that stands for no failure.
     End(tonic::Code),
+    /// It resets the stream with ENHANCE_YOUR_CALM, which gRPC's libraries report as overload.
+    Reset,
     /// It closes the connection.
     HangUp,
     /// The connection carries nothing more, as if a firewall had forgotten it. New ones work.
@@ -54,6 +61,8 @@ struct State {
     address: String,
     sessions: u64,
     routes: Vec<pb::Route>,
+    cluster: String,
+    conversation: Conversation,
 }
 
 /// The script, and the two ways to end the connection that a call came on.
@@ -62,6 +71,8 @@ struct Connection {
     state: Arc<Mutex<State>>,
     hang_up: Arc<Notify>,
     fall_silent: Arc<Notify>,
+    /// The cluster that the call names.
+    named: Option<String>,
 }
 
 /// `pb` has this and [`Replies`] only in their encoded form.
@@ -87,7 +98,8 @@ impl ScriptedNode {
         runtime.spawn(async move {
             while let Ok((socket, _)) = listener.accept().await {
                 let (hang_up, fall_silent) = Default::default();
-                let connection = Connection { state: Arc::clone(&shared), hang_up, fall_silent };
+                let connection =
+                    Connection { state: Arc::clone(&shared), hang_up, fall_silent, named: None };
                 tokio::spawn(connection.serve(socket));
             }
         });
@@ -99,6 +111,16 @@ impl ScriptedNode {
         let (readers, writers) = (vec![replica.address.clone()], vec![replica.address.clone()]);
         self.state.lock().routes =
             vec![pb::Route { first_hash: 0, last_hash: u64::MAX, readers, writers }];
+    }
+
+    /// From now on it refuses the calls that name another, also on open streams.
+    pub fn join(&self, cluster: &str) {
+        self.state.lock().cluster = cluster.into();
+    }
+
+    /// Gives the last one.
+    pub fn begin(&self, conversation: Conversation) -> Conversation {
+        std::mem::replace(&mut self.state.lock().conversation, conversation)
     }
 
     pub fn has_opened(&self, session: &[u8]) -> bool {
@@ -128,7 +150,11 @@ impl Connection {
     async fn serve(self, socket: TcpStream) {
         socket.set_nodelay(true).unwrap();
         let routing = self.clone();
-        let route = move |request| routing.clone().route(request).map(Ok::<_, Infallible>);
+        let route = move |request: hyper::Request<Incoming>| {
+            let named =
+                request.headers().get(ClusterName::HEADER).map(|it| it.to_str().unwrap().into());
+            Self { named, ..routing.clone() }.route(request).map(reset_if_asked)
+        };
         let service = hyper::service::service_fn(route);
         let server = http2::Builder::new(TokioExecutor::new());
         let mut serving = server.serve_connection(TokioIo::new(socket), service);
@@ -140,7 +166,47 @@ impl Connection {
     }
 
     async fn route(self, request: hyper::Request<Incoming>) -> hyper::Response<tonic::body::Body> {
+        if let Err(refusal) = self.check_cluster() {
+            return refusal.into_http();
+        }
         match request.uri().path().rsplit('/').next() {
+            Some("CreateTable") => {
+                let create = service_fn(|request: Request<pb::CreateTableRequest>| {
+                    let key = pb::Key {
+                        partition: request.into_inner().table.into(),
+                        ..Default::default()
+                    };
+                    let mutations = vec![pb::Mutation { key: Some(key), ..Default::default() }];
+                    let write = pb::WriteRequest {
+                        mutations,
+                        id: Some(Default::default()),
+                        ..Default::default()
+                    };
+                    let created = pb::CreateTableResponse::default();
+                    self.clone()
+                        .write(write)
+                        .map(move |it| Ok(Response::new(it?.map(|_| created)?)))
+                });
+                Grpc::new(ProstCodec::default()).unary(create, request).await
+            }
+            Some("Get") => {
+                let get = service_fn(|request: Request<pb::GetRequest>| {
+                    ready(match self.converse(&call::Request::Get(request.into_inner())) {
+                        reply::Response::Get(found) => Ok(Response::new(found)),
+                        other => Err(status_of(other)),
+                    })
+                });
+                Grpc::new(ProstCodec::default()).unary(get, request).await
+            }
+            Some("Transact") => {
+                let transact = service_fn(|request: Request<pb::TransactRequest>| {
+                    ready(match self.converse(&call::Request::Transact(request.into_inner())) {
+                        reply::Response::Transact(ended) => Ok(Response::new(ended)),
+                        other => Err(status_of(other)),
+                    })
+                });
+                Grpc::new(ProstCodec::default()).unary(transact, request).await
+            }
             Some("OpenSession") => {
                 let open = service_fn(|_: Request<pb::OpenSessionRequest>| {
                     let mut state = self.state.lock();
@@ -152,8 +218,9 @@ impl Connection {
             }
             Some("Routes") => {
                 let routes = |_: Request<pb::RoutesRequest>| {
-                    let routes = self.state.lock().routes.clone();
-                    ready(Ok(Response::new(pb::RoutesResponse { routes, ..Default::default() })))
+                    let state = self.state.lock();
+                    let (routes, cluster) = (state.routes.clone(), state.cluster.clone());
+                    ready(Ok(Response::new(pb::RoutesResponse { routes, cluster, unchanged: 0 })))
                 };
                 Grpc::new(ProstCodec::default()).unary(service_fn(routes), request).await
             }
@@ -180,12 +247,29 @@ impl Connection {
 
     async fn reply(self, call: Result<pb::Call, Status>) -> Result<Replies, Status> {
         let pb::Call { tag, request } = call?;
-        let written = match request {
-            Some(call::Request::Write(write)) => self.write(write).await?,
-            _ => Err(Code::Invalid.because("the call is empty")),
+        self.check_cluster()?;
+        let response = match request {
+            Some(call::Request::Write(write)) => self
+                .write(write)
+                .await?
+                .map_or_else(reply::Response::Failure, reply::Response::Write),
+            Some(other) => self.converse(&other),
+            None => reply::Response::Failure(Code::Invalid.because("the call is empty")),
         };
-        let response = Some(written.map_or_else(reply::Response::Failure, reply::Response::Write));
-        Ok(Replies { replies: vec![pb::Reply { tag, response }] })
+        Ok(Replies { replies: vec![pb::Reply { tag, response: Some(response) }] })
+    }
+
+    fn check_cluster(&self) -> Result<(), Status> {
+        let own = &self.state.lock().cluster;
+        if self.named.as_ref().is_none_or(|it| it == own) {
+            Ok(())
+        } else {
+            Err(ClusterName::refusal(own))
+        }
+    }
+
+    fn converse(&self, request: &call::Request) -> reply::Response {
+        self.state.lock().conversation.answer(request)
     }
 
     async fn write(
@@ -207,6 +291,7 @@ impl Connection {
             }
             Step::Disown => return Ok(Err(Code::Invalid.because("we did not issue that session"))),
             Step::End(status) => return Err(Status::new(status, "as the script says")),
+            Step::Reset => return Err(Status::new(RESET, "as the script says")),
             Step::HangUp => self.hang_up.notify_one(),
             Step::FallSilent => self.fall_silent.notify_one(),
             Step::Hold => {}
@@ -221,5 +306,17 @@ impl Connection {
         }
         state.attempts.push(write.id.expect("every write is numbered"));
         if state.steps.len() > 1 { state.steps.pop_front().unwrap() } else { state.steps[0] }
+    }
+}
+
+fn status_of(response: reply::Response) -> Status {
+    let reply::Response::Failure(failure) = response else { panic!("{response:?} does not fit") };
+    failure.into()
+}
+
+fn reset_if_asked<B>(response: hyper::Response<B>) -> Result<hyper::Response<B>, h2::Error> {
+    match Status::from_header_map(response.headers()) {
+        Some(status) if status.code() == RESET => Err(h2::Reason::ENHANCE_YOUR_CALM.into()),
+        _ => Ok(response),
     }
 }

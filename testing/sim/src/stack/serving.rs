@@ -126,6 +126,10 @@ impl<D: Database> Directory<D> for LaggingMap {
         self.map::<D>().home_shard()
     }
 
+    fn lasting_shard(&self, hash: u64) -> Option<LogId> {
+        self.map::<D>().lasting_shard(hash)
+    }
+
     fn hosts(&self, shard: LogId) -> Hosts {
         self.map::<D>().hosts(shard)
     }

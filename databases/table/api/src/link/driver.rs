@@ -13,7 +13,8 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Shared;
 use super::progress::Observed;
 use crate::failure::root_cause;
-use crate::{Batch, Dial, shallow, stub};
+use crate::pb::{Code, Failure};
+use crate::{Batch, ClusterName, Dial, shallow, stub};
 
 /// How often deadlines are checked while calls are in flight. No call has a timer of its own.
 const TICK: Duration = Duration::from_millis(25);
@@ -56,10 +57,8 @@ impl<D: Dial> Driver<D> {
                 failures = 0;
             }
             if let Err(broken) = ended {
-                if let Some(status) = broken.downcast_ref::<tonic::Status>()
-                    && status.code() == tonic::Code::PermissionDenied
-                {
-                    self.shared.calls.lock().deny_all(status.message());
+                if let Some(failure) = broken.downcast_ref().and_then(turned_away) {
+                    self.shared.calls.lock().fail_all(&failure);
                 }
                 self.shared.suspect.store(true, Relaxed);
                 let why = root_cause(&*broken);
@@ -163,6 +162,14 @@ impl<D: Dial> Driver<D> {
                 calls.ping();
             }
         }
+    }
+}
+
+fn turned_away(status: &tonic::Status) -> Option<Failure> {
+    match status.code() {
+        tonic::Code::PermissionDenied => Some(Code::Denied.because(status.message())),
+        _ => ClusterName::in_refusal(status.message())
+            .map(|_| Code::Refused.because(status.message())),
     }
 }
 

@@ -9,8 +9,8 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::{Lost, Patience};
-use crate::pb::Code;
 use crate::pb::call::Request;
+use crate::pb::{Code, Failure};
 use crate::shallow::reply::Response;
 use crate::{Batch, BatchWriter};
 
@@ -238,10 +238,10 @@ impl PendingCalls {
         });
     }
 
-    /// For a stream that was denied. A node does that only once it has answered all that it has read.
-    pub fn deny_all(&mut self, why: &str) {
+    /// For a stream that was turned away. A node does that only once it has answered all that it has read.
+    pub fn fail_all(&mut self, failure: &Failure) {
         for call in std::mem::take(&mut self.calls).into_values() {
-            let _ = call.reply_to.send(Ok(Response::Failure(Code::Denied.because(why))));
+            let _ = call.reply_to.send(Ok(Response::Failure(failure.clone())));
         }
     }
 

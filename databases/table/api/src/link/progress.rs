@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use crate::Dial;
+use crate::{ClusterName, Dial};
 
 /// A dialer, or a connection that it has made.
 #[derive(Clone)]
@@ -45,6 +45,10 @@ impl<D: Dial> Dial for Observed<D> {
     async fn dial(&self, address: &str) -> io::Result<Self::Connection> {
         let connection = Observed::new(self.inner.dial(address).await?);
         Ok(Observed { has_progressed: self.has_progressed.clone(), ..connection })
+    }
+
+    fn cluster(&self) -> ClusterName {
+        self.inner.cluster()
     }
 }
 

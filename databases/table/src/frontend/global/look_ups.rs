@@ -12,11 +12,12 @@ use futures::future::BoxFuture;
 use prost::Message;
 use smallvec::SmallVec;
 use stratum_access::{Keys, Permit};
-use stratum_serving::{PATIENCE, TurnNumber, last_hash_of_one_read};
-use stratum_stack::{Dataset, DatasetId, View};
+use stratum_serving::{PATIENCE, Served, Stamp, TurnNumber, last_hash_of_one_read};
+use stratum_stack::{Dataset, DatasetId, Feature, View};
 use stratum_table_api::pb::{self, Code, Failure, Value};
 use stratum_table_api::shallow::RowsPage;
 
+use crate::Table;
 use crate::frontend::metering::Grouping;
 use crate::frontend::plain_look_up::PlainLookUp;
 use crate::frontend::reads::{Found, Read};
@@ -193,7 +194,10 @@ impl LookUp {
                     // A page's token is made from a row in it, so it tells of none that is hidden.
                     let last = rows.last_key_value().map(|(&at, _)| after(at));
                     let (Some(from), None) = (next.clone(), &last) else {
-                        let next = next.and(last);
+                        let mut next = next.and(last);
+                        if served.common_format().has(Feature::LookUpPagesAreStamped) {
+                            next = next.map(|it| stamp_of(&served, self.table).cursor(&it));
+                        }
                         return Ok(RowsPage { rows: rows.into_values().collect(), next });
                     };
                     let table = served.find_by_id(self.table).await.map_err(translate)?;
@@ -234,9 +238,35 @@ impl LookUp {
         let results = batch_get::answer(frontend.clone(), permit.clone(), request, Grouping::LetIn)
             .await?
             .results;
+        // The gets went by name. IDs are never used twice, so if this one stands they all went to it.
+        if frontend.served.known(&self.name).is_none_or(|it| it.id != self.table) {
+            return Err(Code::Refused.because("the table was dropped during the look-up; retry"));
+        }
         let asked = Asked { count: results.len(), rest: places.get(results.len()).copied() };
         let rows = places.into_iter().zip(results.into_iter().map(|result| result.row));
         Ok((rows.filter(|(_, row)| self.matches(row)).collect(), asked))
+    }
+}
+
+pub(crate) fn stamp_of(served: &Served<Table>, table: DatasetId) -> Stamp {
+    Stamp::of(served.cluster(), table, "look-up")
+}
+
+/// Leaves only the position in the request's page. One from before format 9 has no stamp.
+pub(crate) fn take_stamp(request: &mut pb::LookUpRequest) -> Option<Stamp> {
+    let (position, stamp) = Stamp::split_from(&request.page)?;
+    request.page = request.page.slice_ref(position);
+    Some(stamp)
+}
+
+/// For a page that does not fit this node's map. It may be the map that is out of date.
+pub(crate) async fn refuse_page(served: &Served<Table>, name: &str, stamp: Stamp) -> Failure {
+    match served.find_latest(name).await {
+        Ok(Some(table)) if stamp == stamp_of(served, table.id) => {
+            Code::Refused.because("this node had not heard of the page's table; retry")
+        }
+        Ok(_) => translate(Stamp::misfit(name)),
+        Err(why) => translate(why),
     }
 }
 

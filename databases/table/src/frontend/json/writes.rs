@@ -165,7 +165,8 @@ pub(super) fn id_and_fence(
     let id = match (call.token("session")?, call.number("request")?, call.number("settled_below")?)
     {
         (Some(session), Some(request), settled_below) => {
-            Some(pb::WriteId { session, request, settled_below: settled_below.unwrap_or(0) })
+            let settled_below = settled_below.unwrap_or(0);
+            Some(pb::WriteId { session, request, settled_below, claim: true })
         }
         (None, None, None) => None,
         _ => return Err(invalid("give both `session`, from POST /v1/sessions, and `request`")),

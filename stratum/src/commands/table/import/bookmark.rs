@@ -16,7 +16,6 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use super::Destination;
 use super::chunk::{Chunk, Write};
-use super::samples::Samples;
 
 #[derive(Default)]
 pub struct Bookmark {
@@ -31,6 +30,8 @@ pub struct Bookmark {
 struct Place {
     table: String,
     table_id: u32,
+    /// The ID is not enough: another cluster gives out the same ones, and a restore or a recovery keeps it.
+    history: Option<u64>,
     /// The fingerprint of the format that the lines were read in.
     #[serde(default)]
     format: String,
@@ -40,7 +41,6 @@ struct Place {
     rows: u64,
     /// Of those lines. What comes after them may change, as when a bad line is mended.
     digest: u64,
-    samples: Samples,
     /// It is named before the first row is sent, and never changes.
     lock: Option<String>,
     /// Counts the runs, and is the token for that lock.
@@ -50,8 +50,8 @@ struct Place {
 
 impl Bookmark {
     /// Leaves `input` where the import is to go on. It fails unless the lines before that are still
-    /// the same, and still in the table.
-    pub async fn open(
+    /// the same, and went to this very table.
+    pub fn open(
         path: PathBuf,
         destination: &Destination,
         format: String,
@@ -74,8 +74,8 @@ impl Bookmark {
         if bookmark.offset() == 0 {
             (bookmark.place.table, bookmark.place.table_id) =
                 (destination.name.clone(), destination.id);
-            bookmark.place.format = format;
-        } else if let Some(why) = bookmark.find_mismatch(destination, &format, input).await? {
+            (bookmark.place.history, bookmark.place.format) = (destination.history, format);
+        } else if let Some(why) = bookmark.find_mismatch(destination, &format, input)? {
             bail!("{} does not fit this import, since {why}; use --restart", path.display());
         } else {
             eprintln!("going on from line {}", bookmark.lines() + 1);
@@ -83,7 +83,7 @@ impl Bookmark {
         bookmark.save().map(|()| bookmark)
     }
 
-    async fn find_mismatch(
+    fn find_mismatch(
         &mut self,
         destination: &Destination,
         format: &str,
@@ -96,6 +96,13 @@ impl Bookmark {
         if place.table_id != destination.id {
             return Ok(Some("it is for an earlier table of this name".into()));
         }
+        if place.history.is_none() || destination.history.is_none() {
+            return Ok(Some("0.8.0 made it, or runs on a node, and names no cluster".into()));
+        }
+        if place.history != destination.history {
+            let why = "it is from another cluster, or from before a restore or a recovery";
+            return Ok(Some(why.into()));
+        }
         if place.format != format {
             return Ok(Some("the earlier lines were read with other options".into()));
         }
@@ -106,11 +113,7 @@ impl Bookmark {
         if hasher.digest() != place.digest {
             return Ok(Some(format!("the file has changed before line {}", place.lines + 1)));
         }
-        if place.rows > 0 && place.samples.is_empty() {
-            return Ok(Some("it has no sample of the rows that it counts as imported".into()));
-        }
-        let are_there = place.samples.are_in(&destination.lanes[0]).await?;
-        Ok((!are_there).then(|| "the table lacks rows that it counts as imported".into()))
+        Ok(None)
     }
 
     /// The `lanes` for this run's writes, of which `first` is one.
@@ -138,14 +141,13 @@ impl Bookmark {
         self.place.rows
     }
 
-    pub fn pass(&mut self, chunk: &Chunk, rows: u64, samples: Samples) -> anyhow::Result<()> {
+    pub fn pass(&mut self, chunk: &Chunk, rows: u64) -> anyhow::Result<()> {
         let Self { place, hasher, .. } = self;
         hasher.update(&chunk.bytes);
         place.digest = hasher.digest();
         place.offset += chunk.bytes.len() as u64;
         place.lines += chunk.lines;
         place.rows += rows;
-        place.samples.merge(samples);
         self.save()
     }
 

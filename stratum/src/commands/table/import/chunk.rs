@@ -5,13 +5,12 @@ use std::io::{self, Read};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stratum_client::{Key, Mutation};
+use stratum_client::Mutation;
 use stratum_table_api::limits::MUTATIONS_MAX;
 
 use super::format::{Format, Malformed};
 use super::line::{LINE_BYTES_MAX, Line};
 use super::repeats::KeyHash;
-use super::samples::end_of_life;
 
 /// Writes stop for a round trip between chunks, and an import that is cut short repeats one.
 const CHUNK_BYTES: usize = LINE_BYTES_MAX;
@@ -41,8 +40,6 @@ pub struct Write {
     /// Those of the mutations.
     pub sorts: Vec<Bytes>,
     pub first_line: u64,
-    /// Its row that lasts longest, and when that expires.
-    pub lasting: (Key, Option<u64>),
 }
 
 impl Write {
@@ -82,7 +79,8 @@ impl Chunks {
 }
 
 impl Chunk {
-    pub fn parse(mut self, format: &Format) -> Parsed {
+    /// Of two lines with one key, it keeps the one that would win if they were in different chunks.
+    pub fn parse(mut self, format: &Format, first_wins: bool) -> Parsed {
         let mut lines = Vec::new();
         let mut malformed = format.parse(&self.bytes, self.first_line, &mut lines).err();
         if self.is_last {
@@ -94,9 +92,10 @@ impl Chunk {
             lines.retain(|line| line.number < malformed.line);
         }
         let rows = Vec::from_iter(lines.iter().map(|line| (KeyHash::of(&line.key), line.number)));
-        let last: HashMap<_, _> =
-            lines.iter().map(|line| (line.key.clone(), line.number)).collect();
-        lines.retain(|line| last[&line.key] == line.number);
+        let numbered = lines.iter().map(|line| (line.key.clone(), line.number));
+        let winners: HashMap<_, _> =
+            if first_wins { numbered.rev().collect() } else { numbered.collect() };
+        lines.retain(|line| winners[&line.key] == line.number);
         Parsed { chunk: self, rows, writes: gather(lines), malformed }
     }
 }
@@ -112,14 +111,10 @@ fn gather(lines: Vec<Line>) -> Vec<Write> {
         if writes.get(*index).is_none_or(is_full) {
             (*index, *bytes) = (writes.len(), 0);
             let (mutations, sorts, first_line) = (Vec::new(), Vec::new(), line.number);
-            let lasting = (line.key.clone(), line.expires_at_ms);
-            writes.push(Write { partition, mutations, sorts, first_line, lasting });
+            writes.push(Write { partition, mutations, sorts, first_line });
         }
         writes[*index].mutations.push(line.put);
-        writes[*index].sorts.push(line.key.sort.clone());
-        if end_of_life(line.expires_at_ms) >= end_of_life(writes[*index].lasting.1) {
-            writes[*index].lasting = (line.key, line.expires_at_ms);
-        }
+        writes[*index].sorts.push(line.key.sort);
         *bytes += line.bytes;
     }
     writes

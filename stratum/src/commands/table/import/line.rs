@@ -18,7 +18,6 @@ pub struct Line {
     pub number: u64,
     pub key: Key,
     pub put: Mutation,
-    pub expires_at_ms: Option<u64>,
     /// No less than it takes in a write.
     pub bytes: usize,
 }
@@ -62,11 +61,11 @@ impl Line {
             put = put.ttl(time_until(at).max(Duration::from_millis(1))).expires_at_ms(at.max(1));
         }
         let bytes = bytes + COLUMN_OVERHEAD_MAX + key.partition.len() + key.sort.len();
-        Ok(Self { number, key, put, expires_at_ms, bytes })
+        Ok(Self { number, key, put, bytes })
     }
 }
 
-pub fn time_until(at_ms: u64) -> Duration {
+fn time_until(at_ms: u64) -> Duration {
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     Duration::from_millis(at_ms).saturating_sub(now)
 }

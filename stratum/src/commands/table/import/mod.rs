@@ -15,7 +15,6 @@ mod missing;
 mod objects;
 mod records;
 mod repeats;
-mod samples;
 
 use std::fs::File;
 use std::io::{self, Cursor, Read, Seek};
@@ -36,7 +35,6 @@ use self::bookmark::Bookmark;
 use self::chunk::{Chunks, Parsed, Write};
 use self::format::{Format, Malformed, Options};
 use self::repeats::SeenKeys;
-use self::samples::Samples;
 use crate::cluster_file::Target;
 
 /// Each has a client and connections of its own, and so a thread here and one on each node.
@@ -93,6 +91,7 @@ struct Source {
 struct Destination {
     name: String,
     id: u32,
+    history: Option<u64>,
     lanes: Vec<Table>,
 }
 
@@ -102,10 +101,10 @@ impl Import {
         let settings = Settings { backing_off_max: usize::MAX, ..settings };
         let lanes = (0..LANES).map(|_| Ok(target.client(settings)?.table(&self.table)));
         let lanes = lanes.collect::<anyhow::Result<Vec<_>>>()?;
-        let Description { id, global_indexes, .. } = lanes[0].describe().await?;
+        let Description { id, history, global_indexes, .. } = lanes[0].describe().await?;
         let takes_row_ends = lanes[0].takes_row_ends().await?;
-        let destination = Destination { name: self.table.clone(), id, lanes };
-        let Source { input, format, size, mut bookmark } = self.open(&destination).await?;
+        let destination = Destination { name: self.table.clone(), id, history, lanes };
+        let Source { input, format, size, mut bookmark } = self.open(&destination)?;
         let bar = progress_bar(size, bookmark.offset());
         let format = Arc::new(format);
         let mut seen = match self.options.last_wins || matches!(*format, Format::Exported) {
@@ -116,7 +115,7 @@ impl Import {
         let stop_at = |Malformed { line, why, .. }, bookmark: &Bookmark| {
             anyhow!("line {line}: {why}. {}{note}", bookmark.advice())
         };
-        let mut chunks = read_ahead(input, format, bookmark.lines() + 1);
+        let mut chunks = read_ahead(input, format, bookmark.lines() + 1, self.if_absent);
         let added_rows = self.if_absent.then(Arc::<AtomicU64>::default);
         while let Some(parsed) = chunks.next().await {
             let Parsed { chunk, mut writes, rows, malformed } = parsed?;
@@ -130,22 +129,10 @@ impl Import {
                 None => destination.lanes.clone(),
             };
             let written = write_in_lanes(&lanes, writes, global_indexes.len(), &added_rows).await;
-            // Writes go by name. IDs are never used twice, so if this one stands they all went to
-            // it.
-            let described = destination.lanes[0].describe().await.map(|table| table.id);
-            if matches!(described, Err(Error::NoSuchTable(_)))
-                || described.as_ref().is_ok_and(|&now| now != id)
-            {
-                bail!(
-                    "the table was dropped during the import, with its rows; import all of them again"
-                );
-            }
-            let samples = written.and_then(|samples| Ok(described.map(|_| samples)?));
-            bookmark.pass(
-                &chunk,
-                rows.len() as u64,
-                samples.with_context(|| bookmark.advice())?,
-            )?;
+            let described = destination.lanes[0].describe().await;
+            destination.check_is(&described)?;
+            written.and_then(|()| Ok(described?)).with_context(|| bookmark.advice())?;
+            bookmark.pass(&chunk, rows.len() as u64)?;
             bar.set_position(bookmark.offset());
             bar.set_message(format!("{} rows", bookmark.rows()));
             if let Some(malformed) = malformed {
@@ -159,7 +146,8 @@ impl Import {
     async fn keys_before(&self, lines: u64, format: Arc<Format>) -> anyhow::Result<SeenKeys> {
         let mut seen = SeenKeys::default();
         if lines > 0 {
-            let mut chunks = read_ahead(Box::new(File::open(&self.file)?), format, 1);
+            let mut chunks =
+                read_ahead(Box::new(File::open(&self.file)?), format, 1, self.if_absent);
             while let Some(mut parsed) = chunks.try_next().await?
                 && parsed.rows.first().is_none_or(|&(_, line)| line <= lines)
             {
@@ -170,7 +158,7 @@ impl Import {
         Ok(seen)
     }
 
-    async fn open(&self, destination: &Destination) -> anyhow::Result<Source> {
+    fn open(&self, destination: &Destination) -> anyhow::Result<Source> {
         let name = self.file.display();
         let file = match self.file.to_str() {
             Some("-") => io::stdin().as_fd().try_clone_to_owned().map(File::from),
@@ -188,8 +176,27 @@ impl Import {
         let usual = || format!("{name}.{}.bookmark", self.table.replace('/', "_")).into();
         let path = self.bookmark.clone().unwrap_or_else(usual);
         let options = format.fingerprint() + if self.if_absent { " if absent" } else { "" };
-        let bookmark = Bookmark::open(path, destination, options, &mut file, self.restart).await?;
+        let bookmark = Bookmark::open(path, destination, options, &mut file, self.restart)?;
         Ok(Source { input: Box::new(file), format, size: Some(metadata.len()), bookmark })
+    }
+}
+
+impl Destination {
+    /// Writes go by name. IDs are never used twice, so if this one stands they all went to it.
+    fn check_is(&self, now: &Result<Description, Error>) -> anyhow::Result<()> {
+        let again = "import all of them again, with --restart";
+        match now {
+            Ok(now) if now.history.zip(self.history).is_some_and(|(now, then)| now != then) => {
+                bail!(
+                    "the cluster was restored or recovered during the import, and may lack rows; {again}"
+                )
+            }
+            Ok(now) if now.id == self.id => Ok(()),
+            Ok(_) | Err(Error::NoSuchTable(_)) => {
+                bail!("the table was dropped during the import, with its rows; {again}")
+            }
+            Err(_) => Ok(()),
+        }
     }
 }
 
@@ -197,13 +204,14 @@ fn read_ahead(
     input: Box<dyn Read + Send>,
     format: Arc<Format>,
     line: u64,
+    first_wins: bool,
 ) -> stream::BoxStream<'static, anyhow::Result<Parsed>> {
     let (sender, parsing) = mpsc::sync_channel(CHUNKS_AHEAD);
     thread::spawn(move || {
         let mut chunks = Chunks::new(input, format.clone(), line);
         while let Some(chunk) = chunks.read().transpose() {
             let format = format.clone();
-            let parse = move || chunk.map(|chunk| chunk.parse(&format));
+            let parse = move || chunk.map(|chunk| chunk.parse(&format, first_wins));
             if sender.send(thread::spawn(parse)).is_err() {
                 return;
             }
@@ -224,7 +232,7 @@ async fn write_in_lanes(
     mut writes: Vec<Write>,
     global_indexes: usize,
     added: &Option<Arc<AtomicU64>>,
-) -> anyhow::Result<Samples> {
+) -> anyhow::Result<()> {
     let rows = writes.iter().map(|write| write.mutations.len()).sum::<usize>().max(1);
     let in_flight = match global_indexes {
         0 => WRITES_IN_FLIGHT,
@@ -236,11 +244,7 @@ async fn write_in_lanes(
         let own = writes.split_off(writes.len().saturating_sub(share));
         writing.spawn(write_all(table.clone(), own, in_flight, progress.clone(), added.clone()));
     }
-    let mut samples = Samples::default();
-    for written in writing.join_all().await {
-        samples.merge(written?);
-    }
-    Ok(samples)
+    writing.join_all().await.into_iter().collect()
 }
 
 /// `progress` counts the pieces that all lanes have written.
@@ -250,59 +254,48 @@ async fn write_all(
     in_flight: usize,
     progress: Arc<AtomicU64>,
     added: Option<Arc<AtomicU64>>,
-) -> anyhow::Result<Samples> {
+) -> anyhow::Result<()> {
     let (table, progress, added) = (&table, &*progress, added.as_deref());
     let write = |write: Write| async move {
         let first_line = write.first_line;
         let written = match added {
             Some(added) => missing::add(table, write, progress, added).await,
-            None => {
-                let writing =
-                    write_in_pieces(table, write.partition, &write.mutations, progress, None);
-                writing.await.map(|version| (write.lasting, version))
-            }
+            None => write_in_pieces(table, write.partition, &write.mutations, progress, None).await,
         };
         written.with_context(|| format!("cannot write the partition of line {first_line}"))
     };
-    let mut writing = stream::iter(writes).map(write).buffer_unordered(in_flight);
-    let mut samples = Samples::default();
-    while let Some(((key, expires_at_ms), version)) = writing.try_next().await? {
-        samples.note(key, version, expires_at_ms);
-    }
-    Ok(samples)
+    stream::iter(writes).map(write).buffer_unordered(in_flight).try_collect().await
 }
 
 /// A write may prove too much work, as when an index has to read large rows that it replaces. Only
-/// the shard can tell. Returns the first piece's version, which no row's is below. With a count of
-/// `added` rows, it passes over those whose conditions fail.
+/// the shard can tell. With a count of `added` rows, it passes over those whose conditions fail.
 async fn write_in_pieces(
     table: &Table,
     partition: Bytes,
     mut rest: &[Mutation],
     progress: &AtomicU64,
     added: Option<&AtomicU64>,
-) -> Result<u64, Error> {
-    let (mut count, mut first_version) = (rest.len(), u64::MAX);
+) -> Result<(), Error> {
+    let mut count = rest.len();
     while !rest.is_empty() {
         let (piece, after) = rest.split_at(count.min(rest.len()));
         let before = progress.load(Relaxed);
         match table.write(partition.clone(), piece.to_vec()).await {
-            Ok(written) => {
+            Ok(_) => {
                 progress.fetch_add(1, Relaxed);
                 added.inspect(|added| _ = added.fetch_add(piece.len() as u64, Relaxed));
-                (rest, first_version) = (after, first_version.min(written.version));
+                rest = after;
             }
             // Others have had their turn meanwhile, as under a quota.
             Err(Error::Refused(_)) if progress.load(Relaxed) > before => {}
             Err(Error::Invalid(_) | Error::VersionDiffers) if piece.len() > 1 => {
                 count = piece.len() / 2
             }
-            // Its version is not known.
-            Err(Error::VersionDiffers) if added.is_some() => (rest, first_version) = (after, 0),
+            Err(Error::VersionDiffers) if added.is_some() => rest = after,
             Err(why) => return Err(why),
         }
     }
-    Ok(first_version)
+    Ok(())
 }
 
 /// It draws only on a terminal.

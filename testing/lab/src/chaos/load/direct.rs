@@ -52,7 +52,8 @@ async fn replay(load: &Load<'_>, links: &[Link]) {
     let add = async |request: u64| {
         let object = Object::Counter(request as u32 % COUNTERS);
         let settled_below = request.saturating_sub(2 * REPLAY_LAG_MAX);
-        let id = pb::WriteId { session: Clone::clone(session), request, settled_below };
+        let id =
+            pb::WriteId { session: Clone::clone(session), request, settled_below, claim: false };
         let add = Change::Add(Add { column: COLUMN.into(), amount: 1 });
         let op = Op::begin(Role::Replay, object, Request::Write(stamps + request));
         let link = &links[rand::random_range(0..links.len())];

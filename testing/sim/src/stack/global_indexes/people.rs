@@ -78,6 +78,7 @@ pub fn request(number: CallId, edits: &[(Person, Edit)], once: Option<WriteId>) 
         session: session.to_bytes().into(),
         request,
         settled_below,
+        claim: request % 2 == 0,
     });
     let mut mutations = edits.iter().map(|(person, edit)| vec![edit.mutation(*person, number)]);
     if edits.len() == 1 {

@@ -32,12 +32,16 @@ final class AttemptFailed extends RuntimeException {
     return new AttemptFailed(node, wasSent ? Code.CODE_OUTCOME_UNKNOWN : Code.CODE_REFUSED, why, 0);
   }
 
-  /** UNAVAILABLE proves no refusal, since a transport that breaks says the same. */
+  /**
+   * UNAVAILABLE proves no refusal, since a transport that breaks says the same. Nor does a code
+   * with no trailers: gRPC itself says that a stream which was reset is overloaded.
+   */
   static AttemptFailed ofStatus(Node node, boolean wasSent, Status status, Metadata trailers) {
     Code code = codeOf(status);
-    if (code == Code.CODE_OUTCOME_UNKNOWN) {
+    if (code == Code.CODE_OUTCOME_UNKNOWN
+        || code == Code.CODE_OVERLOADED && trailers.keys().isEmpty()) {
       node.small.probe();
-      return lost(node, wasSent, describe(status));
+      return lost(node, wasSent && !ClusterName.isRefusal(describe(status)), describe(status));
     }
     String pushback = String.valueOf(trailers.get(PUSHBACK));
     long retryAfter = pushback.matches("\\d{1,10}") ? Long.parseLong(pushback) : 0;

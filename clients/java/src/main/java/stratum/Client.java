@@ -111,17 +111,18 @@ public final class Client implements AutoCloseable {
 
   /** Does all of it at one instant, or changes nothing. */
   public Transaction.Committed transact(Transaction transaction) {
-    return Futures.awaitChange(transaction.send(deadline()));
+    return Futures.awaitChange(transaction.send(this));
   }
 
   /** The same, without waiting. To cancel the future does not stop the transaction. */
   public CompletableFuture<Transaction.Committed> transactAsync(Transaction transaction) {
-    return Futures.handOver(transaction.send(deadline()));
+    return Futures.handOver(transaction.send(this));
   }
 
   /**
    * Runs {@code body}, and makes its writes if all that it read is still so. Otherwise it runs that
-   * again, until the timeout. What it returns or throws counts only if it read rows of one instant.
+   * again, until the timeout. What it returns or throws, or a failure of its writes, counts only if
+   * it read rows of one instant.
    */
   public <T> T transaction(Function<Draft, T> body) {
     return Draft.run(this, body);
@@ -139,6 +140,13 @@ public final class Client implements AutoCloseable {
   @Override
   public void close() {
     nodes.close();
+  }
+
+  /** Another client may be of another cluster, and a transaction goes to one. */
+  void checkOwns(Table table) {
+    if (table.calls.nodes() != nodes) {
+      throw StratumException.invalid("a transaction's tables must be of the client that runs it");
+    }
   }
 
   long deadline() {

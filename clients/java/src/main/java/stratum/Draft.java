@@ -3,6 +3,7 @@ package stratum;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import stratum.StratumException.Kind;
@@ -10,6 +11,8 @@ import stratum.StratumException.Kind;
 /** One run of the body of {@link Client#transaction}. It is for one thread. */
 public final class Draft {
   private static final long PAUSE_MILLIS_MAX = 250;
+  private static final Set<Kind> NO_VERDICT =
+      Set.of(Kind.OUTCOME_UNKNOWN, Kind.REFUSED, Kind.OVERLOADED);
 
   private final Client client;
   private final Map<RowName, Optional<Row>> read = new HashMap<>();
@@ -18,6 +21,9 @@ public final class Draft {
   private final Transaction checks = new Transaction();
 
   private final Transaction writes = new Transaction();
+
+  /** As for a missing table. The body has seen that, too. */
+  private int failedGets;
 
   private record RowName(String table, Key key) {}
 
@@ -30,13 +36,8 @@ public final class Draft {
    * instants, but then the run does not count.
    */
   public Optional<Row> get(Table table, Key key) {
-    return read.computeIfAbsent(
-        new RowName(table.name, key),
-        name -> {
-          Optional<Row> row = table.get(key);
-          checks.write(table, Mutation.check(key).ifVersion(row.map(Row::version).orElse(0L)));
-          return row;
-        });
+    client.checkOwns(table);
+    return read.computeIfAbsent(new RowName(table.name, key), name -> getAnew(table, key));
   }
 
   /** They are sent once the body has returned. */
@@ -49,22 +50,34 @@ public final class Draft {
     for (long pause = Retry.PAUSE_MIN; ; pause = Math.min(2 * pause, PAUSE_MILLIS_MAX)) {
       Draft draft = new Draft(client);
       T result = null;
-      RuntimeException thrown = null;
+      boolean hasReturned = false;
       try {
         result = body.apply(draft);
-      } catch (RuntimeException error) {
-        thrown = error;
-      }
-      if (thrown == null ? draft.commit() : draft.isFromOneInstant()) {
-        if (thrown != null) {
+        hasReturned = true;
+      } catch (Throwable thrown) {
+        // That includes a failed assertion, and a checked exception from another language.
+        if (draft.isFromOneInstant()) {
           throw thrown;
         }
+      }
+      if (hasReturned && draft.commit()) {
         return result;
       }
       if (Loop.now() + pause >= deadline) {
         throw new StratumException(Kind.REFUSED, "the time is up, and the rows kept changing");
       }
       client.pause(ThreadLocalRandom.current().nextLong(pause));
+    }
+  }
+
+  private Optional<Row> getAnew(Table table, Key key) {
+    try {
+      Optional<Row> row = table.get(key);
+      checks.write(table, Mutation.check(key).ifVersion(row.map(Row::version).orElse(0L)));
+      return row;
+    } catch (StratumException failed) {
+      failedGets++;
+      throw failed;
     }
   }
 
@@ -77,9 +90,14 @@ public final class Draft {
       client.transact(checks.followedBy(writes));
       return true;
     } catch (ConditionFailedException failed) {
-      // The body's own condition may come from a row that has changed too.
       if (failed.mutation() >= checks.mutationCount() && areChecksMet()) {
         throw failed.renumbered(failed.mutation() - checks.mutationCount());
+      }
+      return false;
+    } catch (StratumException failed) {
+      // The writes may have been made from a row that had changed by then.
+      if (NO_VERDICT.contains(failed.kind()) || areChecksMet()) {
+        throw failed;
       }
       return false;
     }
@@ -87,15 +105,18 @@ public final class Draft {
 
   /** One get is so by itself. */
   private boolean isFromOneInstant() {
-    return checks.mutationCount() < 2 || areChecksMet();
+    return checks.mutationCount() + failedGets < 2 || areChecksMet();
   }
 
   private boolean areChecksMet() {
     try {
       client.transact(checks);
       return true;
-    } catch (ConditionFailedException changed) {
-      return false;
+    } catch (StratumException failed) {
+      if (failed.kind() == Kind.CONDITION_FAILED || failed.kind() == Kind.NO_SUCH_TABLE) {
+        return false;
+      }
+      throw failed;
     }
   }
 }

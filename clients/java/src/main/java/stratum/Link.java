@@ -190,7 +190,7 @@ final class Link {
           };
       CallOptions options = Node.traced(CallOptions.DEFAULT, tracer);
       pipeline = channel.newCall(TableStoreGrpc.getPipelineMethod(), options);
-      pipeline.start(this, new Metadata());
+      pipeline.start(this, node.headers());
       pipeline.request(1);
       loop.after(TICK, this::tick);
     }
@@ -253,12 +253,12 @@ final class Link {
         return;
       }
       String why = AttemptFailed.describe(status);
-      // A denial ends a stream only once the node has answered all that it has read.
+      // A node turns a stream away only once it has answered all that it has read.
       boolean isDenied = status.getCode() == Status.Code.PERMISSION_DENIED;
-      List<Attempt> denied = take(it -> isDenied);
+      List<Attempt> turnedAway = take(it -> isDenied || ClusterName.isRefusal(why));
       breakOff(why);
-      denied.forEach(
-          it -> it.completeExceptionally(new AttemptFailed(node, Code.CODE_DENIED, why, 0)));
+      Code code = isDenied ? Code.CODE_DENIED : Code.CODE_REFUSED;
+      turnedAway.forEach(it -> it.completeExceptionally(new AttemptFailed(node, code, why, 0)));
     }
 
     /** Deadlines are checked here, so that no call needs a timer. */

@@ -137,8 +137,12 @@ final class Node {
     return result;
   }
 
-  static <Q, R> void start(ClientCall<Q, R> call, Q request, ClientCall.Listener<R> listener) {
-    call.start(listener, new Metadata());
+  Metadata headers() {
+    return nodes.cluster.headers();
+  }
+
+  <Q, R> void start(ClientCall<Q, R> call, Q request, ClientCall.Listener<R> listener) {
+    call.start(listener, headers());
     call.request(1);
     call.sendMessage(request);
     call.halfClose();

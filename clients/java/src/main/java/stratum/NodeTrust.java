@@ -8,7 +8,6 @@ import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
-import java.util.Date;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,9 +45,11 @@ final class NodeTrust extends X509ExtendedTrustManager {
     this.revoked = revoked;
     KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
     anchors.load(null, null);
-    // Java would take an expired one for an anchor all the same.
+    List<X509Certificate> intermediates =
+        authorities.stream().filter(it -> !hasKeyOfRoot(it)).toList();
+    // Java would take one for an anchor even if it, or one above it, has expired.
     for (X509Certificate authority : authorities) {
-      if (restOn(authority)) {
+      if (restOn(endOfPath(authority, intermediates))) {
         anchors.setCertificateEntry("ca-" + anchors.size(), authority);
       }
     }
@@ -69,7 +70,7 @@ final class NodeTrust extends X509ExtendedTrustManager {
       throw new CertificateException("it is no node, but " + shown[0].getSubjectX500Principal());
     }
     checkRevocations(shown);
-    Stream.of(shown).forEach(this::restOn);
+    Stream.of(shown).forEach(it -> restOn(it.getNotAfter().getTime()));
   }
 
   @Override
@@ -105,13 +106,28 @@ final class NodeTrust extends X509ExtendedTrustManager {
     return usual.getAcceptedIssuers();
   }
 
-  /** Says whether it has yet to expire. */
-  private boolean restOn(X509Certificate certificate) {
-    boolean isCurrent = certificate.getNotAfter().after(new Date());
+  /** Says whether that time has yet to come. */
+  private boolean restOn(long end) {
+    boolean isCurrent = end > System.currentTimeMillis();
     if (isCurrent) {
-      firstEnd.accumulateAndGet(certificate.getNotAfter().getTime(), Math::min);
+      firstEnd.accumulateAndGet(end, Math::min);
     }
     return isCurrent;
+  }
+
+  /** Of the one through the others that lasts longest. */
+  private static long endOfPath(X509Certificate lowest, List<X509Certificate> others) {
+    List<X509Certificate> issuers = others.stream().filter(it -> hasIssued(it, lowest)).toList();
+    List<X509Certificate> rest = others.stream().filter(it -> !issuers.contains(it)).toList();
+    long above = issuers.stream().mapToLong(it -> endOfPath(it, rest)).max().orElse(Long.MAX_VALUE);
+    return Math.min(lowest.getNotAfter().getTime(), above);
+  }
+
+  /** A root's dates are only its own word, and its copy that another has signed adds nothing. */
+  private boolean hasKeyOfRoot(X509Certificate certificate) {
+    return authorities.stream()
+        .filter(it -> it.getSubjectX500Principal().equals(it.getIssuerX500Principal()))
+        .anyMatch(root -> root.getPublicKey().equals(certificate.getPublicKey()));
   }
 
   /** A verified path would not do, since it ends at the first certificate that is in ca.pem. */

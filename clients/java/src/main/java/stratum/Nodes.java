@@ -34,6 +34,8 @@ final class Nodes {
   /** How many calls have met an overload, and have not ended. */
   final AtomicInteger backingOff = new AtomicInteger();
 
+  final ClusterName cluster;
+
   /** It begins with the given ones, since only those are sure to be within reach. */
   private final Map<String, Node> known = new LinkedHashMap<>();
 
@@ -48,6 +50,7 @@ final class Nodes {
       throw StratumException.invalid("give one or more nodes as host:port, instead of " + seeds);
     }
     this.tls = tls;
+    cluster = new ClusterName(seeds);
     List<String> shuffled = new ArrayList<>(seeds);
     Collections.shuffle(shuffled);
     shuffled.forEach(this::at);

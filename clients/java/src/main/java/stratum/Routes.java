@@ -123,6 +123,7 @@ final class Routes {
   }
 
   private List<Route> merge(List<Route> old, int slices, RoutesResponse answer) {
+    nodes.cluster.learn(answer.getCluster());
     List<Route> all = new ArrayList<>(old);
     all.removeIf(route -> (answer.getUnchanged() >>> sliceOf(route, slices) & 1) == 0);
     for (stratum.table.v1.Route route : answer.getRoutesList()) {

@@ -18,15 +18,18 @@ import stratum.table.v1.TransactResponse;
 import stratum.table.v1.WriteId;
 
 /**
- * Mutations and gets in up to 100 partitions of any tables, for {@link Client#transact}. Conditions
- * and gets see the rows as they were before any change. Change it on one thread, and not while it
- * is being sent.
+ * Mutations and gets in up to 100 partitions of any of one client's tables, for {@link
+ * Client#transact}. Conditions and gets see the rows as they were before any change. Change it on
+ * one thread, and not while it is being sent.
  */
 public final class Transaction {
   private final Map<Place, Part> parts = new LinkedHashMap<>();
 
   /** All of them, in the order in which they were added. */
   private final List<Write> writes = new ArrayList<>();
+
+  /** The table of each mutation and get. */
+  private final List<Table> tables = new ArrayList<>();
 
   private int gets;
   private Part fenced;
@@ -80,9 +83,9 @@ public final class Transaction {
 
   /**
    * Gives it an ID of the caller's own: a {@linkplain Client#newSession session}, and a number from
-   * 1. Any process may then send the very same transaction again, as after a crash. It takes effect
+   * 1. Any process may then send the same transaction again, as after a crash. It takes effect
    * once, and gets the first answer. Only a failed condition says anything of the earlier calls.
-   * Its partitions keep their order, so name the busiest first.
+   * Its partitions keep the order of the first try, so name the busiest first.
    */
   public Transaction once(ByteString session, long request) {
     id = WriteId.newBuilder().setSession(session).setRequest(request).build();
@@ -100,13 +103,15 @@ public final class Transaction {
     return both;
   }
 
-  CompletableFuture<Committed> send(long deadline) {
+  CompletableFuture<Committed> send(Client client) {
+    tables.forEach(client::checkOwns);
     if (parts.isEmpty()) {
       return CompletableFuture.completedFuture(new Committed(List.of(), List.of()));
     }
     List<Part> order = new ArrayList<>(parts.values());
     // A fence is checked with the first part.
     Collections.swap(order, 0, Math.max(0, order.indexOf(fenced)));
+    long deadline = client.deadline();
     return sendIn(order, id == null, deadline)
         .thenCompose(
             reply -> {
@@ -126,6 +131,7 @@ public final class Transaction {
         throw StratumException.invalid("a transaction can have one fence, in one table");
       }
     }
+    tables.add(table);
     Part part = parts.computeIfAbsent(new Place(table.name, partition), place -> new Part());
     if (part.table == null || table.fence != null) {
       part.table = table;

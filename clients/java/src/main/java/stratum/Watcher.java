@@ -116,7 +116,7 @@ public final class Watcher implements AutoCloseable {
     CompletableFuture<WatchResponse> next = new CompletableFuture<>();
     if (stream == null) {
       stream = new Stream(table.calls.nodes().pick(List.of(), retry.tried));
-      Node.start(stream.call, request.build(), stream);
+      stream.node.start(stream.call, request.build(), stream);
     } else {
       stream.call.request(1);
     }

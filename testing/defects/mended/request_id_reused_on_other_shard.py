@@ -1,8 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""A different write under a used session and request ID takes effect, if its partition is on another shard.
-
-docs/guarantees.md, promise 4: "A different write under a used ID is refused as invalid." But each shard knows only the IDs that
-it has applied. So one ID takes effect once on every shard, and whether a client's mistake is caught depends on a hash.
+"""A different write under a used session and request ID must be refused, on whichever shard its partition is.
 
 CONTROL=1 gives the table one shard.
 """

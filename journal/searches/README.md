@@ -32,3 +32,4 @@ Reviews, audits and hunts for bugs: what each tried, and what it found.
 - [What the last checks of format 6 left open](tries-at-the-fixes-of-format-6.md)
 - [Rare failures of the backups' simulation and of `hang-fill`](backup-seeds-and-hang-fill.md)
 - [Three leads about backups and time in 0.8.0](leads-about-backups-in-0.8.0.md)
+- [The customer's leads about clients of 0.8.0](leads-about-clients.md)

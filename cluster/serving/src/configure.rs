@@ -11,9 +11,10 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::join_all;
 use stratum_stack::{
-    Configurable, Configuration, Database, Dataset, DatasetId, Era, Failure, FailureKind, Feature,
-    Handle, Notes, View,
+    Configurable, Configuration, Database, Dataset, DatasetId, DueConfiguration, Era, Failure,
+    FailureKind, Feature, Handle, Notes, Tag, View,
 };
 use stratum_types::{LogId, wire};
 
@@ -28,6 +29,8 @@ use crate::transactions::leads;
 const RENEWAL_GAP_MS: u64 = 1000;
 /// How often a node looks for changes that were cut short.
 const SETTLE_INTERVAL: Duration = Duration::from_secs(2);
+/// How often it looks for a shard that has gone back. That refuses some writes meanwhile.
+const DUE_INTERVAL: Duration = Duration::from_millis(500);
 /// Settings are part of the map, which every node holds.
 const SETTINGS_BYTES_MAX: usize = 16 << 10;
 
@@ -41,6 +44,7 @@ impl<D: Configurable> Served<D> {
         self.accept::<OnSlice<Discard>>();
         if !self.shared.is_settling.swap(true, Relaxed) {
             self.host().spawn(self.clone().keep_settling()).detach();
+            self.host().spawn(self.clone().keep_applying_due()).detach();
         }
         self
     }
@@ -216,6 +220,28 @@ impl<D: Configurable> Served<D> {
                 }
             }
         }
+    }
+
+    /// Has the shards that this node leads apply what is [due](DueConfiguration) there. That needs neither
+    /// the map nor a dataset's other shards. Whatever fails is tried again in the next round.
+    async fn keep_applying_due(self) {
+        loop {
+            self.host().tick(DUE_INTERVAL).await;
+            let mut outdated = self.shared.directory.replicas();
+            outdated.retain(|it| it.read_stale().is_ok_and(|view| view.ownership().is_outdated()));
+            outdated.retain(leads);
+            join_all(Vec::from_iter(outdated.iter().map(|it| self.apply_due(it)))).await;
+        }
+    }
+
+    async fn apply_due(&self, replica: &Handle<D>) -> Result<(), Failure> {
+        let all = self.read_view(replica, replica.read_stale()?, View::due_configurations).await?;
+        let own = all.into_iter().filter(|due| due.database == Tag::of(D::NAME));
+        let apply = |DueConfiguration { dataset, configuration, .. }| {
+            self.host().mark("serving.due_configuration_sent");
+            self.patiently(replica.configure(dataset, configuration))
+        };
+        join_all(Vec::from_iter(own.map(apply))).await.into_iter().try_for_each(|it| it.map(drop))
     }
 
     /// An accepted loss may take a shard or the map back to before a change. If a shard that this

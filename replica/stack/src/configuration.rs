@@ -2,6 +2,9 @@
 //!
 //! The stack keeps the newest [`Configuration`] that a shard has had, and ignores older ones. So
 //! any node may send one, any number of times and in any order, and the shards end up the same.
+//!
+//! A loss can take a shard back to before a change that all others count on, such as a unique index. The map's
+//! configuration is then [due](DueConfiguration) there.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -11,7 +14,7 @@ use stratum_types::wire::{self, Wire};
 
 use crate::{
     Applied, Database, DatasetId, Entry, Failure, FailureKind, Fault, Handle, Layer, LayerTxn,
-    Proposal, Read, Tag, View, WallTime, holds,
+    Place, Proposal, Read, Tag, View, WallTime, holds,
 };
 
 /// A change that waits for transactions is sent again this often, and keeps new ones out for so long.
@@ -68,6 +71,16 @@ impl Configuration {
     }
 }
 
+/// What the map had for a dataset as a shard went back. If that is newer than the shard's own, the shard stores it
+/// along with the loss, and refuses the dataset's commands until its leader has had it applied. It cannot apply it
+/// at once, since the transactions that the loss has revived must end first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DueConfiguration {
+    pub database: Tag,
+    pub dataset: DatasetId,
+    pub configuration: Configuration,
+}
+
 /// The layer that keeps each dataset's configuration. Every stack has it.
 pub(crate) struct Configurations;
 
@@ -81,6 +94,52 @@ impl Configurations {
     fn of(state: &impl Read, dataset: DatasetId) -> Result<Configuration, Fault> {
         Ok(state.get_value(&dataset.0.to_be_bytes())?.unwrap_or_default())
     }
+
+    /// For a store that has gone back.
+    pub(crate) fn note_due(txn: &mut LayerTxn, all: &[DueConfiguration]) -> Result<(), Fault> {
+        txn.as_owner(const { Tag::of(Self::NAME) }, |txn| {
+            let mut ownership = txn.ownership().clone();
+            for due in all {
+                let (own, key) = (Self::of(&**txn, due.dataset)?, due_key(due.dataset));
+                let earlier = txn.get_value::<DueConfiguration>(&key)?.map(|it| it.configuration);
+                if !own.is_dropped && due.configuration > own.max(earlier.unwrap_or_default()) {
+                    txn.put_value(&key, due);
+                    ownership.outdated.insert(due.dataset);
+                }
+            }
+            if ownership != *txn.ownership() {
+                txn.set_ownership(ownership);
+            }
+            Ok(())
+        })
+    }
+
+    /// Lets the dataset's commands in again, if `applied` is as new as what was due.
+    fn end_if_due(
+        txn: &mut LayerTxn,
+        dataset: DatasetId,
+        applied: &Configuration,
+    ) -> Result<(), Fault> {
+        if txn.ownership().outdated.contains(&dataset)
+            && (applied.is_dropped || *applied >= Self::due(&**txn, dataset)?.configuration)
+        {
+            let mut ownership = txn.ownership().clone();
+            ownership.outdated.remove(&dataset);
+            txn.set_ownership(ownership);
+            txn.delete(&due_key(dataset));
+        }
+        Ok(())
+    }
+
+    fn due(state: &impl Read, dataset: DatasetId) -> Result<DueConfiguration, Fault> {
+        let lost = || Fault::Damaged(format!("the configuration due for {dataset:?} is missing"));
+        state.get_value(&due_key(dataset))?.ok_or_else(lost)
+    }
+}
+
+fn due_key(dataset: DatasetId) -> [u8; 5] {
+    let [a, b, c, d] = dataset.0.to_be_bytes();
+    [a, b, c, d, b'd']
 }
 
 /// Of the time until which a dataset takes no new transactions.
@@ -90,6 +149,21 @@ fn closed_key(dataset: DatasetId) -> [u8; 5] {
 }
 
 impl LayerTxn {
+    /// Fails for a command whose dataset has a configuration due. What was promised is applied all the same.
+    #[inline]
+    pub(crate) fn check_not_outdated(
+        &self,
+        place: impl FnOnce() -> Option<Place>,
+    ) -> Result<(), Failure> {
+        let ownership = self.ownership();
+        let is_due = |place: Place| ownership.outdated.contains(&place.dataset);
+        if ownership.is_outdated() && !self.is_promised && place().is_some_and(is_due) {
+            let why = "the shard has gone back, and is taking up the newest settings; try again";
+            return Err(FailureKind::Unavailable.because(why));
+        }
+        Ok(())
+    }
+
     /// Whether a change of this dataset's settings, or its drop, waits for its transactions to end.
     pub fn is_closed(&mut self, dataset: DatasetId) -> Result<bool, Fault> {
         let read = |txn: &mut Self| txn.get_value::<WallTime>(&closed_key(dataset));
@@ -126,6 +200,7 @@ impl Layer for Configurations {
             if txn.get(&closed_key(dataset))?.is_some() {
                 txn.delete(&closed_key(dataset));
             }
+            Self::end_if_due(txn, dataset, &new)?;
             if new.is_dropped {
                 let mut ownership = txn.ownership().clone();
                 ownership.drop_dataset(dataset);
@@ -140,6 +215,13 @@ impl View {
     /// The newest that this shard has had for a dataset.
     pub fn configuration(&self, dataset: DatasetId) -> Result<Configuration, Fault> {
         Configurations::of(&self.clone().of(const { Tag::of(Configurations::NAME) }), dataset)
+    }
+
+    /// Those that this shard must apply before it takes their datasets' commands again.
+    pub fn due_configurations(&self) -> Result<Vec<DueConfiguration>, Fault> {
+        wire::declare_stored::<DueConfiguration>();
+        let view = self.clone().of(const { Tag::of(Configurations::NAME) });
+        self.ownership().outdated.iter().map(|&it| Configurations::due(&view, it)).collect()
     }
 }
 

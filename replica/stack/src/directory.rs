@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use stratum_types::LogId;
 
-use crate::{Configurable, Configuration, Failure, WallTime};
+use crate::{Configurable, Configuration, DueConfiguration, Failure, Tag, WallTime};
 
 /// Begins a dataset's keys. It is never given to a second dataset, even one of the same name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -103,6 +103,18 @@ impl Dataset {
     /// What is still filling it, if it is unfinished.
     pub fn operation(&self) -> Option<&Operation> {
         self.notes.operation.as_ref()
+    }
+
+    /// What a shard that has gone back must have of it, if that has a part of it and it was ever changed.
+    pub fn due_on(&self, shard: LogId, database: &str) -> Option<DueConfiguration> {
+        let configuration = &self.notes.configuration;
+        let is_due = *configuration != Configuration::default()
+            && self.ranges.iter().any(|range| range.shard == shard);
+        is_due.then(|| DueConfiguration {
+            database: Tag::of(database),
+            dataset: self.id,
+            configuration: configuration.clone(),
+        })
     }
 
     pub fn shard_of(&self, hash: u64) -> LogId {

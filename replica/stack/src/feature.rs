@@ -175,6 +175,8 @@ features! {
         UnfinishedDatasets,
     }
     Ninth {
+        /// A shard that went back takes no command for a dataset until it has the map's settings or drop.
+        LossesAwaitSettings,
     }
 }
 

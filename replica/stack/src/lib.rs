@@ -45,7 +45,7 @@ pub mod testing;
 pub use attachments::{Attachment, Attachments, DatasetWide};
 pub use caller::Caller;
 pub use change_log::{ChangeLog, LoggedWrite, Trimming};
-pub use configuration::{Configurable, Configuration};
+pub use configuration::{Configurable, Configuration, DueConfiguration};
 pub use context::{Context, TrimPin};
 pub use database::{
     Abort, Answer, Database, Description, decode_answer, digest_of, is_acceptance, split_note,

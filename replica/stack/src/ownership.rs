@@ -51,6 +51,8 @@ pub struct Ownership {
     /// The first dataset that was made on this child shard. The store that it was forked from had no
     /// row of that, or of any later one.
     first_admitted: Option<DatasetId>,
+    /// The datasets for which a [configuration is due](crate::DueConfiguration). From format 9 on.
+    pub(crate) outdated: BTreeSet<DatasetId>,
 }
 
 pub(crate) static UNDIVIDED: Ownership = Ownership {
@@ -59,12 +61,14 @@ pub(crate) static UNDIVIDED: Ownership = Ownership {
     has_dependant: false,
     dropped: BTreeMap::new(),
     first_admitted: None,
+    outdated: BTreeSet::new(),
 };
 
 impl Ownership {
     /// What a child shard starts with, when this one gives it `slices`.
     pub fn for_child(&self, slices: Vec<Slice>) -> Self {
-        Self { inherited: Some(slices), dropped: self.dropped.clone(), ..Self::default() }
+        let (dropped, outdated) = (self.dropped.clone(), self.outdated.clone());
+        Self { inherited: Some(slices), dropped, outdated, ..Self::default() }
     }
 
     /// What lets a child shard have a part of a dataset that was made after its fork. `None` if that
@@ -109,6 +113,11 @@ impl Ownership {
     /// work out a place.
     pub fn is_undivided(&self) -> bool {
         self.inherited.is_none() && self.ceded.is_empty() && self.dropped.is_empty()
+    }
+
+    /// Whether a loss has left it without some dataset's settings or drop, which it has yet to apply.
+    pub fn is_outdated(&self) -> bool {
+        !self.outdated.is_empty()
     }
 
     /// Whether it was born of a split.

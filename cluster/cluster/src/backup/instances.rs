@@ -93,6 +93,7 @@ impl Backups {
                 saved_shard,
                 mark,
                 is_behind: false,
+                due: Vec::new(),
             };
             tokio::select! {
                 biased;

@@ -11,7 +11,10 @@ use serde::{Deserialize, Serialize};
 use stratum_log::{Chain, MetaStore, Swap, Version};
 use stratum_net::{Handler, Message, Request};
 use stratum_services::backup::{Catalogs, Vault};
-use stratum_stack::{Condition, Dataset, DatasetId, Format, Mark, Replica, TokenFloor, WallTime};
+use stratum_stack::{
+    Condition, Dataset, DatasetId, DueConfiguration, Feature, Format, Mark, Replica, TokenFloor,
+    WallTime,
+};
 use stratum_types::{LogId, Position, wire};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -67,6 +70,8 @@ pub(super) struct Rebuild {
     pub mark: Option<Mark>,
     /// Whether the point may lack its latest writes.
     pub is_behind: bool,
+    /// What the map has, if so. From format 9 on.
+    pub due: Vec<DueConfiguration>,
 }
 
 impl Message for Rebuild {
@@ -123,6 +128,12 @@ impl Backups {
             let (source, datasets) = (source.clone(), point.datasets_on(shard));
             let (mark, is_behind) =
                 (point.marks.get(&shard).copied(), point.behind.contains(&shard));
+            let mut due = Vec::new();
+            if is_behind && self.node.format().has(Feature::LossesAwaitSettings) {
+                for (database, by_name) in &map.datasets {
+                    due.extend(by_name.values().filter_map(|it| it.due_on(shard, database)));
+                }
+            }
             let rebuild = Rebuild {
                 source,
                 time,
@@ -133,6 +144,7 @@ impl Backups {
                 saved_shard: None,
                 mark,
                 is_behind,
+                due,
             };
             rebuilds.push(self.fill(rebuild));
         }
@@ -261,8 +273,18 @@ impl Backups {
     }
 
     async fn rebuild(&self, rebuild: Rebuild) -> Result<(), AdminError> {
-        let Rebuild { source, time, shard, start, floor, datasets, saved_shard, mark, is_behind } =
-            rebuild;
+        let Rebuild {
+            source,
+            time,
+            shard,
+            start,
+            floor,
+            datasets,
+            saved_shard,
+            mark,
+            is_behind,
+            due,
+        } = rebuild;
         let replica = self.node.replica_to_fill(shard).await?;
         let vault = Vault::find(self.archive(&source)?).await?;
         let mut recipe = match (saved_shard.unwrap_or(shard), mark) {
@@ -275,7 +297,7 @@ impl Backups {
             () = self.node.until_map(|map| map.dropped_shards.contains(&shard)) => {
                 return Err(unavailable(format!("{shard} was dropped meanwhile")));
             }
-            restored = recipe.restore(&vault, &replica, start, floor, datasets) => restored?,
+            restored = recipe.restore(&vault, &replica, start, floor, datasets, due) => restored?,
         }
         self.check_children(&replica, mark.is_some()).await
     }

@@ -47,6 +47,10 @@ impl Dropped {
         Some(self)
     }
 
+    pub fn latest(&self) -> impl Iterator<Item = &DroppedDataset> {
+        self.latest.iter()
+    }
+
     /// Those that `earlier` does not count, unless some of them are no longer listed.
     pub fn since(&self, earlier: &Self) -> Option<impl Iterator<Item = &DroppedDataset>> {
         let new = self.count.checked_sub(earlier.count)?;

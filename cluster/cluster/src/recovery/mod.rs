@@ -161,6 +161,7 @@ impl Node {
         }
         if progress.failed.is_empty() {
             self.until_all_serve().await?;
+            self.until_settings_are_applied(&progress.recovered).await?;
             return self.check_no_holes().await;
         }
         // A repeat may find that nothing is down, and so look for no holes.

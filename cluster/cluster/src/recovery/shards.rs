@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
-use stratum_stack::TokenFloor;
+use stratum_stack::{Feature, TokenFloor};
 use stratum_types::{LogId, NodeId, Position};
 
 use super::best_store::Best;
 use super::plan::{Plan, ShardPlan, Source};
-use super::{Progress, RecoveryStep, START_WAIT};
+use super::{Progress, Recovered, RecoveryStep, START_WAIT};
 use crate::admin::{Done, Order, Task, unavailable};
 use crate::placement::without;
 use crate::{AdminError, Node};
@@ -169,6 +169,22 @@ impl Node {
             why = self.until_unreadable(shard, node) => Err(why),
             why = self.until_halted(shard, &nodes) => Err(why),
         }
+    }
+
+    /// A change of settings waits for transactions, which may be on any shard. So this comes when all serve.
+    pub(super) async fn until_settings_are_applied(
+        &self,
+        recovered: &Recovered,
+    ) -> Result<(), AdminError> {
+        if !self.format().has(Feature::LossesAwaitSettings) {
+            return Ok(());
+        }
+        let with_stores = recovered.shards.iter().filter(|(_, store)| store.is_some());
+        let waits = with_stores.map(async |(&shard, _)| {
+            let waiting = self.delegate(shard, Task::Recovery(RecoveryStep::AwaitSettings));
+            waiting.await.map_err(|why| unavailable(format!("{shard}: {why}")))
+        });
+        try_join_all(Vec::from_iter(waits)).await.map(drop)
     }
 
     /// The replicas whose stores may be chosen. Those that are down are given up.

@@ -9,11 +9,15 @@ use serde::{Deserialize, Serialize};
 use stratum_layers::checksum::Checksum;
 use stratum_layers::split::Split;
 use stratum_log::VirtualLog;
-use stratum_stack::{Eras, Fault, LayerTxn, Replica, TokenFloor};
+use stratum_stack::{
+    DueConfiguration, Eras, Fault, Feature, LayerTxn, Replica, Status, TokenFloor,
+};
 use stratum_types::{LogId, Mark, Position};
 
+use super::START_WAIT;
 use super::plan::REPEAT_GAP;
 use crate::admin::{Done, unavailable};
+use crate::map::{Dropped, DroppedDataset, Key};
 use crate::{AdminError, Node};
 
 const FORK_CHECK: Duration = Duration::from_millis(100);
@@ -29,6 +33,8 @@ pub(crate) enum RecoveryStep {
     SkipGap { gap_end: Mark, position: Position, is_suspect: bool, floor: TokenFloor, eras: Eras },
     /// Has a store that has met damage tried again.
     RetryStore,
+    /// Waits until the shard has applied every configuration that is due. From format 9 on.
+    AwaitSettings,
 }
 
 impl Node {
@@ -56,6 +62,15 @@ impl Node {
                 return Ok(replica.stored_position().await.map_or(Done::Plainly, Done::At));
             }
             RecoveryStep::RetryStore => replica.try_own_store(),
+            RecoveryStep::AwaitSettings => {
+                let is_due =
+                    |now: &Status| now.view().ok().is_none_or(|it| it.ownership().is_outdated());
+                let applied = async { replica.status().wait_for(|now| !is_due(now)).await.is_ok() };
+                if self.host().timeout(START_WAIT, applied).await != Ok(true) {
+                    let why = "it has yet to take up its tables' settings; see `stratum status`";
+                    return Err(unavailable(why));
+                }
+            }
             RecoveryStep::StandIn { gap_end, ancestor, position } => {
                 check_gap(&log, gap_end)?;
                 self.stand_in(&replica, ancestor, position).await?;
@@ -63,11 +78,12 @@ impl Node {
             RecoveryStep::SkipGap { gap_end, position, is_suspect, floor, eras } => {
                 check_gap(&log, gap_end)?;
                 self.check_store(&replica, position, is_suspect).await?;
+                let due = self.configurations_due_on(replica.shard()).await?;
                 log.trim(gap_end.position).await.map_err(unavailable)?;
                 // It may meet damage for as long as it plays.
                 replica.until_needs_snapshot_or_at(gap_end.position).await;
                 self.check_store(&replica, position, is_suspect).await?;
-                self.skip_gap(&replica, gap_end, eras, floor).await.map_err(unavailable)?;
+                self.skip_gap(&replica, gap_end, eras, floor, due).await.map_err(unavailable)?;
             }
         }
         Ok(Done::Plainly)
@@ -190,12 +206,36 @@ impl Node {
         if is_as_chosen && are_mapped { Ok(()) } else { Err(outdated()) }
     }
 
+    /// The map knows only the latest drops. The rows of an earlier one stay, since a dataset that is
+    /// merely absent may be one that the map itself has lost.
+    async fn configurations_due_on(
+        &self,
+        shard: LogId,
+    ) -> Result<Vec<DueConfiguration>, AdminError> {
+        if !self.format().has(Feature::LossesAwaitSettings) {
+            return Ok(Vec::new());
+        }
+        let dropped = self.read_record::<Dropped>(Key::Dropped).await.map_err(unavailable)?;
+        let (map, mut due) = (self.map(), Vec::new());
+        for (database, by_name) in &map.datasets {
+            due.extend(by_name.values().filter_map(|it| it.due_on(shard, database)));
+        }
+        for DroppedDataset { database, name, dataset } in dropped.unwrap_or_default().latest() {
+            let now = map.datasets.get(database).and_then(|all| all.get(name));
+            if now.is_none_or(|it| it.id != dataset.id) {
+                due.extend(dataset.due_on(shard, database));
+            }
+        }
+        Ok(due)
+    }
+
     async fn skip_gap(
         &self,
         replica: &Replica,
         gap_end: Mark,
         eras: Eras,
         floor: TokenFloor,
+        due: Vec<DueConfiguration>,
     ) -> Result<(), Fault> {
         let (given, datasets) = {
             let (map, shard) = (self.map(), replica.shard());
@@ -204,7 +244,7 @@ impl Node {
             (given, map.datasets_on(shard))
         };
         let amend = move |txn: &mut LayerTxn| Split::after_loss(txn, given);
-        replica.skip_to::<Split>(gap_end, eras, floor, amend, datasets).await
+        replica.skip_to::<Split>(gap_end, eras, floor, amend, datasets, due).await
     }
 }
 

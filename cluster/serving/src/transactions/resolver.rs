@@ -10,7 +10,7 @@ use stratum_layers::transactions::{Attempt, AttemptId, Ending, Header, Overdue, 
 use stratum_stack::{Database, FailureKind, Handle, Tag};
 use stratum_types::LogId;
 
-use super::steps::{Resolve, send_first};
+use super::steps::{Finish, Resolve, send_first};
 use super::{layer_of, leads};
 use crate::Served;
 
@@ -71,7 +71,9 @@ impl<D: Database> Served<D> {
             overdue.map(|it| it.overdue(Tag::of(D::NAME), [INTENT_AGE_MAX, RECORD_AGE_MAX]));
         let Overdue { intents, records, has_foreign } = overdue.unwrap_or_default();
         for (attempt, vote) in intents {
-            chores.begin(Chore::Intent(vote), || self.clone().resolve(attempt, vote));
+            chores.begin(Chore::Intent(vote), || {
+                self.clone().resolve(replica.clone(), attempt, vote)
+            });
         }
         let mut finished = self.shared.transactions.finished.lock();
         let known = BTreeSet::from_iter(
@@ -94,7 +96,8 @@ impl<D: Database> Served<D> {
         }
     }
 
-    async fn resolve(self, attempt: Attempt, vote: Vote) {
+    /// The intent is finished at `replica`, and not by the map. A loss may have revived one whose dataset is dropped.
+    async fn resolve(self, replica: Handle<D>, attempt: Attempt, vote: Vote) {
         let ending = match self.perform_at_leader(attempt.decider, &Resolve { attempt, vote }).await
         {
             Ok(Some(ending)) => ending,
@@ -108,6 +111,9 @@ impl<D: Database> Served<D> {
             Ending::Commit(_) => "transaction.resolved_to_commit",
             Ending::Abort(..) => "transaction.resolved_to_abort",
         });
-        self.finish(attempt.id, ending).await;
+        let (finish, place) = (Finish { attempt: attempt.id, ending }, Some(vote.place));
+        let deadline = self.host().now() + self.patience;
+        let _otherwise_it_is_begun_again =
+            self.perform_until(&replica, place, &finish, deadline).await;
     }
 }

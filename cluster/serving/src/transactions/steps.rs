@@ -45,8 +45,8 @@ pub(super) struct Voted {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Finish {
-    attempt: AttemptId,
-    ending: Ending,
+    pub attempt: AttemptId,
+    pub ending: Ending,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -198,7 +198,7 @@ impl Rig {
         for _twice in 0..2 {
             let (floor, datasets) = Default::default();
             recipe
-                .restore(&self.vault, self.shard.replica(2), start, floor, datasets)
+                .restore(&self.vault, self.shard.replica(2), start, floor, datasets, Vec::new())
                 .await
                 .unwrap();
         }

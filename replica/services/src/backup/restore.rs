@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
-use stratum_stack::{DatasetId, Format, Position, Rebuild, Replica, TokenFloor, WallTime};
+use stratum_stack::{
+    DatasetId, DueConfiguration, Format, Position, Rebuild, Replica, TokenFloor, WallTime,
+};
 use stratum_types::LogId;
 
 use super::bases::Rows;
@@ -76,7 +78,7 @@ impl Recipe {
 
     /// Fills a replica whose log begins at `start`, past [`end`](Self::end), and which therefore
     /// waits for a store. It does nothing to a replica that has one. The counters of `datasets`, which
-    /// are listed by database, leap to `floor`.
+    /// are listed by database, leap to `floor`, and `due` is noted.
     pub async fn restore(
         &self,
         vault: &Vault,
@@ -84,12 +86,16 @@ impl Recipe {
         start: Position,
         floor: TokenFloor,
         datasets: BTreeMap<String, Vec<DatasetId>>,
+        due: Vec<DueConfiguration>,
     ) -> Result<(), BackupError> {
         if start <= self.end() {
             return Err(BackupError::Refused(format!("{} has a history of its own", self.shard)));
         }
         let Some(mut rebuild) = replica.rebuild(start).await? else { return Ok(()) };
         self.replay_into(vault, &mut rebuild).await?;
+        if !due.is_empty() {
+            rebuild.note_due(due).await?;
+        }
         Ok(rebuild.finish(floor, datasets, self.is_behind).await?)
     }
 

@@ -8,8 +8,10 @@ use tokio::sync::MutexGuard;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Condition, Event, Replica, Status};
+use crate::configuration::Configurations;
 use crate::{
-    DatasetId, DatasetState, Eras, Failure, Fault, LayerTxn, Tag, TokenFloor, View, WallTime,
+    DatasetId, DatasetState, DueConfiguration, Eras, Failure, Fault, LayerTxn, Tag, TokenFloor,
+    View, WallTime,
 };
 
 /// Databases' events gather until layers reload, and nobody is to hear these.
@@ -151,6 +153,17 @@ impl Rebuild<'_> {
             }
             let mut txn = LayerTxn::new(view, std::iter::empty());
             replica.hand_down(&mut txn, start)?;
+            Ok(replica.shared.store.write(&mut txn.changes())?)
+        })
+        .await
+    }
+
+    /// For a store that may be behind the map, after its last entry.
+    pub async fn note_due(&mut self, due: Vec<DueConfiguration>) -> Result<(), Fault> {
+        self.loaded = None;
+        self.unblock(move |replica| {
+            let mut txn = LayerTxn::new(replica.reload()?, std::iter::empty());
+            Configurations::note_due(&mut txn, &due)?;
             Ok(replica.shared.store.write(&mut txn.changes())?)
         })
         .await

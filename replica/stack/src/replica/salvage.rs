@@ -8,8 +8,12 @@ use stratum_store::{Change, Store, StoreError};
 use stratum_types::{Mark, Position, SegmentId, wire};
 
 use super::{Condition, Replica};
+use crate::configuration::Configurations;
 use crate::state::{CURSOR, EARLIER_ERAS, ERA, OWNERSHIP, PLAYER, TOKEN_FLOOR, cursor};
-use crate::{DatasetId, Eras, Fault, Layer, LayerTxn, Ownership, Read, Tag, TokenFloor, View};
+use crate::{
+    DatasetId, DueConfiguration, Eras, Fault, Layer, LayerTxn, Ownership, Read, Tag, TokenFloor,
+    View,
+};
 
 /// An entry that no server supplies in this time is taken to be lost.
 const ENTRY_WAIT: Duration = Duration::from_secs(3);
@@ -104,7 +108,7 @@ impl Replica {
     /// nothing lay between. Only one replica may: the others must copy its store.
     ///
     /// In the same write, `amend` does for the layer `L` what must stand of the lost entries.
-    /// The counters of `datasets`, which are listed by database, leap to `floor`.
+    /// The counters of `datasets`, which are listed by database, leap to `floor`, and `due` is noted.
     pub async fn skip_to<L: Layer>(
         &self,
         start: Mark,
@@ -112,6 +116,7 @@ impl Replica {
         floor: TokenFloor,
         amend: impl FnOnce(&mut LayerTxn) + Send + 'static,
         datasets: BTreeMap<String, Vec<DatasetId>>,
+        due: Vec<DueConfiguration>,
     ) -> Result<(), Fault> {
         let _ = self.status().wait_for(|now| now.needs_snapshot()).await;
         let replica = self.clone();
@@ -119,6 +124,7 @@ impl Replica {
             let mut txn = LayerTxn::new(replica.stored()?, std::iter::empty());
             txn.as_owner(Tag::of(L::NAME), amend);
             txn.is_behind_others = true;
+            Configurations::note_due(&mut txn, &due)?;
             replica.raise_counters(&mut txn, start, floor, &datasets).map(|()| txn)
         };
         let (txn, replica) = (self.shared.peers.host().unblock(amending).await?, self.clone());

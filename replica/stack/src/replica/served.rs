@@ -83,6 +83,9 @@ impl<'a, D: Database> Encoded<'a, D> {
             let why = "this shard no longer has this, after a split or a drop; send it again";
             return Ok(Err(FailureKind::Moved.because(why)));
         }
+        if let Err(refusal) = txn.check_not_outdated(|| place_of(&command)) {
+            return Ok(Err(refusal));
+        }
         if let Some(Err(rejection)) = review.map(Review::admit) {
             return Ok(Err(rejection));
         }

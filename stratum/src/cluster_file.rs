@@ -7,7 +7,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use stratum_client::{Client, Settings};
 use stratum_tls::{Dialer, Files};
-use stratum_types::{NodeId, Principal};
+use stratum_types::{NodeId, Principal, small_file};
 
 /// Where `make up` puts it, and so where commands look unless they are told otherwise.
 pub const DEFAULT_PATH: &str = ".stratum/cluster.json";
@@ -70,9 +70,7 @@ impl ClusterFile {
 
     /// Whoever sees the file sees all of it.
     pub fn write(&self, path: &Path) -> anyhow::Result<()> {
-        let draft = path.with_extension("draft");
-        std::fs::write(&draft, serde_json::to_vec_pretty(self)?)?;
-        Ok(std::fs::rename(draft, path)?)
+        Ok(small_file::replace(path, &serde_json::to_vec_pretty(self)?, small_file::USUAL)?)
     }
 }
 

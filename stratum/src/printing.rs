@@ -18,3 +18,9 @@ pub fn write(text: Arguments) {
         assert!(error.kind() == ErrorKind::BrokenPipe, "cannot print: {error}");
     }
 }
+
+/// For text that a client has chosen, which must not drive an operator's terminal, or begin a line.
+pub fn escaped(text: &str) -> String {
+    let escape = |it: char| if it.is_control() { it.escape_debug().to_string() } else { it.into() };
+    text.chars().map(escape).collect()
+}

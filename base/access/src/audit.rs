@@ -14,6 +14,8 @@ pub const AUDIT: &str = "audit";
 /// In one period, so many clients are named, each with so many of its denials.
 const CLIENTS_MAX: usize = 32;
 const LINES_A_CLIENT_MAX: u64 = 3;
+/// Collectors cut long lines, so a longer action goes on in further ones.
+const ACTION_BYTES_A_LINE: usize = 4096;
 
 impl Permit {
     /// Logs that the caller has asked for `action`, and then how that ended. The first line stands
@@ -23,15 +25,36 @@ impl Permit {
         action: String,
         work: impl Future<Output = Result<T, E>>,
     ) -> Result<T, E> {
-        let (client, action) = (self.caller(), format!("{action:.4096}"));
+        self.audited_if(action, work, |_| true).await
+    }
+
+    /// The same, for work that may succeed without doing anything, as when its condition does not hold.
+    pub async fn audited_if<T, E: Display>(
+        &self,
+        action: String,
+        work: impl Future<Output = Result<T, E>>,
+        is_done: impl FnOnce(&T) -> bool,
+    ) -> Result<T, E> {
+        let (client, mut parts) = (self.caller(), parts_of(&action));
+        let action = parts.next().unwrap_or_default();
         tracing::info!(target: AUDIT, client, action, "asked");
+        parts.for_each(|action| tracing::info!(target: AUDIT, client, action, "continued"));
         let result = work.await;
-        match result.as_ref().map_err(|why| format!("{:.512}", why.to_string())) {
-            Ok(_) => tracing::info!(target: AUDIT, client, action, "done"),
+        match result.as_ref().map(is_done).map_err(|why| format!("{:.512}", why.to_string())) {
+            Ok(true) => tracing::info!(target: AUDIT, client, action, "done"),
+            Ok(false) => tracing::info!(target: AUDIT, client, action, "unchanged"),
             Err(why) => tracing::info!(target: AUDIT, client, action, why, "failed"),
         }
         result
     }
+}
+
+fn parts_of(mut text: &str) -> impl Iterator<Item = &str> {
+    std::iter::from_fn(move || {
+        let part;
+        (part, text) = text.split_at(text.floor_char_boundary(ACTION_BYTES_A_LINE));
+        Some(part).filter(|it| !it.is_empty())
+    })
 }
 
 /// One node's, in the present period.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use parking_lot::Mutex;
@@ -23,6 +24,7 @@ struct Shared {
     connection_memory: Mutex<ConnectionMemory>,
     needed: Notify,
     is_filled: watch::Sender<bool>,
+    is_suspended: AtomicBool,
     /// There are none until they are known.
     users: ArcSwapOption<Users>,
     /// Those of `users`.
@@ -76,12 +78,15 @@ impl Gate {
             Principal::Unauthenticated => {
                 Permit::of(Holder::without_rights("(no certificate)".into(), self))
             }
-            Principal::Client(name) => {
-                if &**name != Principal::ROOT {
-                    self.until_filled().await;
+            Principal::Client(name) if &**name == Principal::ROOT => Permit::UNLIMITED,
+            Principal::Client(name) => loop {
+                self.until_filled().await;
+                // A suspension ends only the permits that were made before it.
+                let permit = self.permit_by_name(name);
+                if !self.is_suspended() {
+                    break permit;
                 }
-                self.permit_by_name(name)
-            }
+            },
         }
     }
 
@@ -91,7 +96,7 @@ impl Gate {
 
     async fn until_filled(&self) {
         self.mark_needed();
-        let _ = self.0.is_filled.subscribe().wait_for(|&is_filled| is_filled).await;
+        let _ = self.0.is_filled.subscribe().wait_for(|&it| it && !self.is_suspended()).await;
     }
 
     /// It waits until the gate is filled.
@@ -102,11 +107,11 @@ impl Gate {
 
     /// [`Users::is_enabled`], if that is known yet. It is cheap enough for every call.
     pub fn are_users_enabled(&self) -> Option<bool> {
-        self.0.users.load().as_ref().map(|users| users.is_enabled)
+        self.0.users.load().as_ref().filter(|_| !self.is_suspended()).map(|users| users.is_enabled)
     }
 
     pub(crate) fn users_if_known(&self) -> Option<Arc<Users>> {
-        self.0.users.load_full()
+        self.0.users.load_full().filter(|_| !self.is_suspended())
     }
 
     pub(crate) fn password_checks(&self) -> &PasswordChecks {
@@ -115,6 +120,11 @@ impl Gate {
 
     pub(crate) fn denials(&self) -> &Denials {
         &self.0.denials
+    }
+
+    /// Logs the denial of a caller who has proved no name, and so has no rights to check.
+    pub fn note_denial(&self, caller: &Permit, why: &str) {
+        self.0.denials.note(caller.caller(), why);
     }
 
     /// Only a few of each client's denials are logged between two calls of this, which counts the rest.
@@ -183,6 +193,26 @@ impl Gate {
     /// Says that every client's grants have been set.
     pub fn mark_filled(&self) {
         self.0.is_filled.send_replace(true);
+    }
+
+    pub fn is_filled(&self) -> bool {
+        *self.0.is_filled.borrow()
+    }
+
+    /// While it is suspended, it acts as if it had not been filled. To suspend it closes the connections of
+    /// all named clients but root.
+    pub fn set_suspended(&self, is_suspended: bool) {
+        if self.0.is_suspended.swap(is_suspended, SeqCst) == is_suspended {
+            return;
+        }
+        for holder in self.0.holders.lock().values().filter(|_| is_suspended) {
+            holder.losses.send_modify(|losses| *losses += 1);
+        }
+        self.0.is_filled.send_modify(|_| {});
+    }
+
+    fn is_suspended(&self) -> bool {
+        self.0.is_suspended.load(SeqCst)
     }
 
     fn holder(&self, name: &str) -> Arc<Holder> {

@@ -139,6 +139,8 @@ impl Permit {
         self.connection.as_ref().map_or(&UNLIMITED, |it| it.fixed_cost.account())
     }
 
+    /// For choosing what to show, or which checks to make. A call that is refused goes through
+    /// [`check`](Self::check) or [`note_denial`](Self::note_denial), so that it is logged.
     #[inline]
     pub fn allows(&self, right: Right, resource: Resource) -> bool {
         self.limits.as_ref().is_none_or(|limits| {
@@ -160,6 +162,11 @@ impl Permit {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Logs a denial that was decided elsewhere, by the caller's rights and what is stored.
+    pub fn note_denial(&self, why: &str) {
+        self.limits.iter().for_each(|it| it.holder.denials.note(self.caller(), why));
     }
 
     /// What a key must begin with for a grant to give `right` to it, in a database that has no

@@ -1,9 +1,8 @@
 //! A cluster's certificate authority. It keeps its files, and those that it issues, in one folder.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -14,7 +13,7 @@ use rcgen::{
     RevokedCertParams, SerialNumber, SigningKey,
 };
 use rustls::pki_types::CertificateDer;
-use stratum_types::NodeId;
+use stratum_types::{NodeId, small_file};
 use x509_parser::asn1_rs::{Any, BitString, FromDer, Sequence, ToDer};
 use x509_parser::extensions::ParsedExtension;
 
@@ -240,12 +239,6 @@ fn save(files: &Files, certificate: &str, key: &KeyPair) -> io::Result<()> {
     replace(&files.cert, certificate, 0o644)
 }
 
-/// Whoever reads the file sees all of the old text, or all of the new.
 fn replace(path: &Path, text: &str, mode: u32) -> io::Result<()> {
-    let draft = path.with_added_extension("draft");
-    let _ = fs::remove_file(&draft);
-    let mut file = File::options().write(true).create_new(true).mode(mode).open(&draft)?;
-    file.write_all(text.as_bytes())?;
-    file.sync_all()?;
-    fs::rename(draft, path)
+    small_file::replace(path, text.as_bytes(), mode)
 }

@@ -5,12 +5,13 @@
 //! key must not work again for that.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use rustls::CertificateError;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
+use stratum_types::small_file;
 use x509_parser::certificate::X509Certificate;
 
 use crate::invalid;
@@ -86,14 +87,7 @@ impl Revocations {
             let words = [name, serial].into_iter().chain(key);
             Vec::from_iter(words.map(hex::encode)).join(" ") + "\n"
         });
-        let draft = file.with_added_extension("draft");
-        // A file whose sync may have failed is never written to again.
-        let _ = fs::remove_file(&draft);
-        let mut written = File::create_new(&draft)?;
-        written.write_all(String::from_iter(lines).as_bytes())?;
-        written.sync_all()?;
-        fs::rename(draft, file)?;
-        File::open(file.parent().ok_or(ErrorKind::NotFound)?)?.sync_all()
+        small_file::replace(file, String::from_iter(lines).as_bytes(), small_file::USUAL)
     }
 
     pub fn is_empty(&self) -> bool {

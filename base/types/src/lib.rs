@@ -1,4 +1,4 @@
-//! Positions, IDs and the encoding that every other crate shares.
+//! Positions, IDs and the encoding that every other crate shares, and the way to write a small file.
 
 pub mod decoders;
 mod history;
@@ -8,6 +8,7 @@ mod owner;
 mod position;
 mod principal;
 pub mod shape;
+pub mod small_file;
 pub mod wire;
 
 pub use history::{History, Rebuilding};

@@ -11,6 +11,7 @@ use stratum_net::{Handler, Message, Request};
 use tokio::sync::watch;
 
 use crate::admin::unavailable;
+use crate::grants_note::Versions;
 use crate::map::{from_json, to_json};
 use crate::users::{self, USERS};
 use crate::{AdminError, Member, MemberState, Node};
@@ -76,7 +77,7 @@ impl Node {
 
     /// Succeeds once every node goes by a client's present grants. A node that is cut off keeps
     /// those that it last knew, and cannot be told from one that is down. So only a drained node
-    /// need not answer.
+    /// need not answer, and only if [it can serve nobody](crate::drained_rights).
     pub async fn confirm_grants(&self, client: &str) -> Result<(), AdminError> {
         let unconfirmed = self.nodes_behind_on(client).await?;
         if unconfirmed.is_empty() {
@@ -84,7 +85,7 @@ impl Node {
         }
         Err(unavailable(format!(
             "the rights of {client} are saved, but not confirmed by {unconfirmed}, where the old \
-             ones may still hold; bring those back, or drain them if they are gone, and run \
+             ones may still hold; bring those back, or stop and drain them, and run \
              `stratum access confirm {client}`"
         )))
     }
@@ -94,9 +95,10 @@ impl Node {
         let register = self.meta().read(&format!("{GRANTS}{client}")).await.map_err(unavailable)?;
         let question = &AwaitGrants { client: client.into(), version: register.version };
         let ask = |member: Member| async move {
-            let is_unconfirmed = match self.peers().call(member.id, question, CONFIRM_WAIT).await {
-                Ok(has_them) => !has_them,
-                Err(_) => member.state != MemberState::Drained,
+            let asking = self.peers().call(member.id, question, CONFIRM_WAIT);
+            let is_unconfirmed = match member.state {
+                MemberState::Drained => self.may_serve_unconfirmed(member.id, asking).await,
+                _ => asking.await != Ok(true),
             };
             is_unconfirmed.then(|| member.id.to_string())
         };
@@ -106,9 +108,17 @@ impl Node {
 
     /// The gate is filled only once it is needed: by a client with a certificate, a peer, or a program that serves ports.
     pub(crate) async fn follow_grants(&self) {
-        let known = watch::Sender::new(Registers::new());
-        let _serving = self.serve_confirmations(known.subscribe());
+        let (known, noted) = (watch::Sender::new(Registers::new()), watch::Sender::default());
+        let _serving = (self.serve_confirmations(&noted), self.serve_reach_checks());
         self.gate().until_needed().await;
+        futures::join!(
+            self.fill_gate(&known),
+            self.keep_noting_grants(known.subscribe(), &noted),
+            self.suspend_gate_if_drained_and_deaf()
+        );
+    }
+
+    async fn fill_gate(&self, known: &watch::Sender<Registers>) {
         let mut changes = self.meta().watch_prefix(GRANTS);
         // The watch may start from an old state, and cannot say that there are no grants at all.
         // A listing brings it up to date.
@@ -120,22 +130,22 @@ impl Node {
         tokio::select! {
             biased;
             () = listing => {}
-            () = self.keep_borrowing_grants(&known) => {}
+            () = self.keep_borrowing_grants(known) => {}
         }
         // A MetaStore that was rebuilt may have lost some of what was borrowed.
         let mut first = Registers::from_iter(
             known.borrow().keys().map(|key| (key.clone(), Versioned::default())),
         );
         first.extend(changes.take());
-        self.go_by_grants(&known, first);
+        self.go_by_grants(known, first);
         let _lending = self.lend_grants(known.subscribe());
         loop {
-            self.go_by_grants(&known, changes.changed().await);
+            self.go_by_grants(known, changes.changed().await);
         }
     }
 
     pub(crate) fn go_by_grants(&self, known: &watch::Sender<Registers>, changed: Registers) {
-        let mut users = self.gate().are_users_enabled().is_none().then(Default::default);
+        let mut users = (!self.gate().is_filled()).then(Default::default);
         for (key, register) in &changed {
             match &**key {
                 USERS => users = Some(users::decode(register)),
@@ -147,17 +157,15 @@ impl Node {
         self.gate().mark_filled();
     }
 
-    fn serve_confirmations(&self, known: watch::Receiver<Registers>) -> Handler {
-        let (host, gate) = (self.host().clone(), self.gate().clone());
+    fn serve_confirmations(&self, noted: &watch::Sender<Versions>) -> Handler {
+        let (host, gate, noted) = (self.host().clone(), self.gate().clone(), noted.subscribe());
         self.peers().serve(move |_, AwaitGrants { client, version }, responder| {
             gate.mark_needed();
-            let (timer, mut known, key) =
-                (host.clone(), known.clone(), format!("{GRANTS}{client}"));
+            let (timer, mut noted, key) =
+                (host.clone(), noted.clone(), format!("{GRANTS}{client}"));
             let confirming = async move {
-                let has_it = |all: &Registers| {
-                    all.get(&key).map_or(Version::ZERO, |it| it.version) >= version
-                };
-                let heard = async { known.wait_for(has_it).await.is_ok() };
+                let has_it = |all: &Versions| *all.get(&key).unwrap_or(&Version::ZERO) >= version;
+                let heard = async { noted.wait_for(has_it).await.is_ok() };
                 responder.reply(&timer.timeout(HEARING_WAIT, heard).await.unwrap_or(false));
             };
             host.spawn(confirming).detach();

@@ -1,8 +1,9 @@
 //! Another node's grants and users, for a node that has started while the MetaStore is down.
 //!
 //! A right counts as taken away once every node that is not drained has confirmed it. So a lender has
-//! each such change, unless that is still being confirmed. The borrower's last process may have
-//! confirmed one that the lender has yet to, so it borrows nothing until that question must have ended.
+//! each such change, unless it is cut off and has been named for that, or drained. The borrower's last process
+//! may have confirmed one that the lender lacks, so it takes nothing older than [its note](crate::grants_note).
+//! A new disk has no note, so it also borrows nothing until a question to that process must have ended.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -55,12 +56,20 @@ impl Node {
     /// Lenders are the replicas of instances, which would check this node's clients if it relayed them.
     pub(crate) async fn keep_borrowing_grants(&self, registers: &watch::Sender<Registers>) {
         self.host().sleep(FIRST_WAIT).await;
+        let confirmed = self.read_grants_note().await.versions;
+        let is_new_enough = |newer: &Registers| {
+            let known = registers.borrow();
+            let version_of = |key| newer.get(key).or(known.get(key)).map(|it| it.version);
+            confirmed.iter().all(|(key, &it)| version_of(key).unwrap_or(Version::ZERO) >= it)
+        };
         loop {
             for lender in self.lenders_of_grants() {
                 let known =
                     registers.borrow().iter().map(|(key, it)| (key.clone(), it.version)).collect();
                 let asking = self.peers().call(lender, &BorrowGrants(known), ANSWER_WAIT);
-                if let Ok(Some(newer)) = asking.await {
+                if let Ok(Some(newer)) = asking.await
+                    && is_new_enough(&newer)
+                {
                     self.host().mark("cluster.borrowed_grants");
                     self.go_by_grants(registers, newer);
                     break;

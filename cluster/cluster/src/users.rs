@@ -91,7 +91,7 @@ impl Node {
             "" => Ok(()),
             behind => Err(unavailable(format!(
                 "the users and roles are saved, but not confirmed by {behind}, where the old ones \
-                 may still hold; bring those back, or drain them if they are gone, and run \
+                 may still hold; bring those back, or stop and drain them, and run \
                  `stratum access confirm` with a user's name"
             ))),
         }

@@ -177,6 +177,8 @@ features! {
     Ninth {
         /// A shard that went back takes no command for a dataset until it has the map's settings or drop.
         LossesAwaitSettings,
+        /// A shard's state says when its replicas are next to be compared.
+        AuditsAreScheduled,
     }
 }
 

@@ -37,7 +37,7 @@ pub fn is_bad_sector(message: &str) -> bool {
 
 /// One bad read should not cost a snapshot, so a store is unreadable only if it fails three times.
 pub(crate) fn retry_if_damaged<T>(
-    open: impl Fn() -> Result<T, StoreError>,
+    mut open: impl FnMut() -> Result<T, StoreError>,
 ) -> Result<T, StoreError> {
     let is_damaged = |opened: &Result<T, _>| matches!(opened, Err(StoreError::Damaged(_)));
     (0..2).map(|_| open()).find(|opened| !is_damaged(opened)).unwrap_or_else(open)
@@ -164,9 +164,20 @@ pub trait Store: Any + Send + Sync {
         Ok(())
     }
 
+    /// For a store with files, whose caches may hide damage to those. Cheap.
+    fn scrub(&self) -> Option<Box<dyn Scrub>> {
+        None
+    }
+
     /// Lets its folder be opened again, whoever still has this or its snapshots. It ends a
     /// [`reclaim`](Self::reclaim), and nothing reaches the disk after the writes that are under way. *Slow.*
     fn close(&self) {}
+}
+
+/// One pass over a store's files that reads the disk itself, past every cache, and checks all checksums.
+pub trait Scrub: Send {
+    /// Reads about so many more bytes, and says whether any are left. *Slow.*
+    fn check_part(&mut self, bytes: usize) -> Result<bool, StoreError>;
 }
 
 /// What a store takes on its disk, and is about to.

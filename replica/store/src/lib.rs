@@ -22,7 +22,7 @@ mod unreadable;
 pub use buffered::{BufferPool, Buffered};
 pub use contract::{
     COMPACTION_BYTES_MAX, Change, Checkpoint, CheckpointFile, ColdRows, Direction, END_OF_KEYS,
-    Footprint, Incoming, Lookup, Rows, Snapshot, Store, StoreError, is_bad_sector,
+    Footprint, Incoming, Lookup, Rows, Scrub, Snapshot, Store, StoreError, is_bad_sector,
 };
 pub use memory::MemoryStore;
 pub use merge::merge;

@@ -8,7 +8,7 @@ use axum::extract::Request;
 use axum::http::request::Parts;
 use axum::middleware::Next;
 use axum::response::Response;
-use stratum_access::{Permit, SMALL_BYTES_MAX};
+use stratum_access::Permit;
 use stratum_cluster::Node;
 
 const DENIALS_PERIOD: Duration = Duration::from_secs(10);
@@ -43,9 +43,7 @@ fn action(head: &Parts, body: &[u8]) -> Option<String> {
         ["users"] => None,
         ["access" | "quotas" | "recover" | "resume" | "upgrade", ..]
         | ["instances", "create" | "drop"]
-        | ["shards" | "layers" | "nodes", _, ..]
-            if body.len() <= SMALL_BYTES_MAX =>
-        {
+        | ["shards" | "layers" | "nodes", _, ..] => {
             let words = serde_json::from_slice::<serde_json::Value>(body).ok();
             Some(words.map_or(path.into(), |words| format!("{path} {words}")))
         }

@@ -4,17 +4,14 @@
 mod tuning;
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::Write;
 use std::net::IpAddr;
 use std::num::NonZeroU16;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use stratum_tls::Files;
-use stratum_types::NodeId;
+use stratum_types::{NodeId, small_file};
 
 pub use self::tuning::{LogFormat, Tuning};
 pub(super) use self::tuning::{cores, open_files_max};
@@ -115,12 +112,11 @@ impl Config {
 
     /// Only its owner may read the file, since it holds the secret.
     pub fn write(&self, path: &Path) -> anyhow::Result<()> {
-        let mut options = File::options();
-        let opened = options.write(true).create(true).truncate(true).mode(0o600).open(path);
-        let mut file = opened.with_context(|| format!("cannot write {}", path.display()))?;
         let [by_id, by_name] =
             [self.node.to_string(), self.node_name()].map(|it| format!("\nnode = {it:?}\n"));
-        Ok(file.write_all(toml::to_string(self)?.replacen(&by_id, &by_name, 1).as_bytes())?)
+        let text = toml::to_string(self)?.replacen(&by_id, &by_name, 1);
+        small_file::replace(path, text.as_bytes(), small_file::PRIVATE)
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// Its name, or else its ID.

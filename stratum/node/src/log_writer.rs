@@ -1,15 +1,23 @@
 //! Writes the node's log lines from a thread of its own. Standard error may be a file on a disk
 //! that hangs or is full, or a pipe that nobody reads, and no protocol may wait or fail for that.
 
+use std::cell::RefCell;
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::Duration;
 
+use stratum_access::AUDIT;
+
 /// Further lines are dropped, and counted.
 const LINES_WAITING_MAX: usize = 4096;
 const FLUSH_WAIT_MAX: Duration = Duration::from_secs(1);
+
+thread_local! {
+    /// Set while the log's own thread makes a line.
+    static OWN_NOTE: RefCell<Option<Vec<u8>>> = const { RefCell::new(None) };
+}
 
 /// Each write is one line, and never waits or fails. Clones share the thread.
 #[derive(Clone)]
@@ -26,9 +34,10 @@ impl LogWriter {
         let dropped = writer.dropped.clone();
         std::thread::Builder::new().name("log".into()).spawn(move || {
             for (line, _awaited) in waiting {
-                let _nobody_to_tell = sink.write_all(&line);
-                if let count @ 1.. = dropped.swap(0, Relaxed) {
-                    tracing::warn!("{count} lines of this log were dropped, as it was too slow");
+                let is_lost = sink.write_all(&line).is_err();
+                let count = dropped.swap(0, Relaxed) + u64::from(is_lost);
+                if count > 0 && sink.write_all(&note_of_dropped(count)).is_err() {
+                    dropped.fetch_add(count, Relaxed);
                 }
             }
         })?;
@@ -44,9 +53,20 @@ impl LogWriter {
     }
 }
 
+/// In the log's own format. It passes by the queue, which may still be full, and no filter drops its target.
+fn note_of_dropped(count: u64) -> Vec<u8> {
+    OWN_NOTE.set(Some(Vec::new()));
+    tracing::warn!(target: AUDIT, "{count} lines of this log were dropped, as it was blocked");
+    OWN_NOTE.take().unwrap_or_default()
+}
+
 impl Write for LogWriter {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        if self.lines.try_send((line.to_vec(), None)).is_err() {
+        // A thread that is ending has no such variable.
+        let add_to_note =
+            |note: &RefCell<Option<Vec<u8>>>| Some(note.borrow_mut().as_mut()?.extend(line));
+        let is_note = OWN_NOTE.try_with(add_to_note) == Ok(Some(()));
+        if !is_note && self.lines.try_send((line.to_vec(), None)).is_err() {
             self.dropped.fetch_add(1, Relaxed);
         }
         Ok(line.len())

@@ -22,6 +22,8 @@ const USERS_WAIT: Duration = Duration::from_secs(5);
 const USERS_WAIT_OF_READ: Duration = Duration::from_millis(1500);
 const UNKNOWN: &str = "this node has not heard from the MetaStore who may administer the cluster; \
     see `stratum status`. A new cluster needs `stratum init` first\n";
+const NEEDS_SECRET: &str = "this cluster has users, and this node cannot check their passwords \
+    until it hears the MetaStore; set STRATUM_LOGIN to :SECRET, with the `secret` in a node's config\n";
 const DENIED: &str = "after `etcdctl auth enable` this takes an administrator's password: set \
     STRATUM_LOGIN to NAME:PASSWORD, or give curl --user. With no name, the `secret` in a node's \
     config will do\n";
@@ -33,36 +35,46 @@ pub(super) fn guard(paths: Router, node: Node, secret: Secret) -> Router {
 
 async fn check(
     State((node, secret)): State<(Node, Secret)>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, (StatusCode, &'static str)> {
-    let (gate, path) = (node.gate(), request.uri().path());
+    let path = request.uri().path();
     let credentials = basic_credentials(request.headers());
     let has_secret = credentials.as_ref().is_some_and(|(user, password)| {
         user.is_empty() && verify_slices_are_equal(password.as_bytes(), secret.0.as_bytes()).is_ok()
     });
     let needs_login = needs::on(Port::Http)(path).is_none()
         && !has_secret
-        && match gate.are_users_enabled() {
-            Some(is_enabled) => is_enabled,
-            None if brings_meta_store_up(path) => false,
-            // It tells no more than the status does.
-            None if request.method().is_safe() && path == "/v1/nodes" => false,
-            None => {
-                let wait = if request.method().is_safe() { USERS_WAIT_OF_READ } else { USERS_WAIT };
-                let users = node.host().timeout(wait, gate.users()).await;
-                users.map_err(|_| (StatusCode::SERVICE_UNAVAILABLE, UNKNOWN))?.is_enabled
-            }
-        };
-    let caller = request.extensions().get().expect("`serve_http` gives every request a permit");
-    if needs_login && !is_administrator(&node, caller, credentials).await {
-        return Err((StatusCode::FORBIDDEN, DENIED));
+        && are_users_enabled(&node, path, request.method().is_safe()).await?;
+    if needs_login {
+        let caller = request.extensions().get().expect("`serve_http` gives every request a permit");
+        let permit = administrator(&node, caller, credentials).await;
+        // So that the audit log has the user's name.
+        request.extensions_mut().insert(permit.ok_or((StatusCode::FORBIDDEN, DENIED))?);
     }
     Ok(next.run(request).await)
 }
 
-/// These cannot wait for the users, which the MetaStore holds. None tells a secret, or sets a
-/// password in a cluster that has been founded.
+async fn are_users_enabled(
+    node: &Node,
+    path: &str,
+    is_read: bool,
+) -> Result<bool, (StatusCode, &'static str)> {
+    let refusal = match node.gate().are_users_enabled() {
+        Some(is_enabled) => return Ok(is_enabled),
+        // It tells no more than the status does.
+        None if is_read && path == "/v1/nodes" => return Ok(false),
+        None if !brings_meta_store_up(path) => (StatusCode::SERVICE_UNAVAILABLE, UNKNOWN),
+        None if node.were_users_enabled().await => (StatusCode::FORBIDDEN, NEEDS_SECRET),
+        None => return Ok(false),
+    };
+    let wait = if is_read { USERS_WAIT_OF_READ } else { USERS_WAIT };
+    let users = node.host().timeout(wait, node.gate().users()).await;
+    users.map(|it| it.is_enabled).map_err(|_| refusal)
+}
+
+/// These cannot wait for the users, which the MetaStore holds, so a node goes by its note of whether there
+/// were any. None tells a secret, or sets a password in a cluster that has been founded.
 fn brings_meta_store_up(path: &str) -> bool {
     matches!(
         path,
@@ -75,10 +87,19 @@ fn brings_meta_store_up(path: &str) -> bool {
     )
 }
 
-async fn is_administrator(node: &Node, caller: &Permit, login: Option<(String, String)>) -> bool {
-    let Some((user, password)) = login else { return false };
-    let login = node.gate().log_in(node.host(), caller, &user, Proof::Password(password)).await;
-    login.is_some_and(|it| it.is_current() && it.permit.allows(Right::Admin, Resource::CLUSTER))
+/// Each denial is logged.
+async fn administrator(
+    node: &Node,
+    caller: &Permit,
+    credentials: Option<(String, String)>,
+) -> Option<Permit> {
+    let Some((user, password)) = credentials else {
+        node.gate().note_denial(caller, "it gave no administrator's password");
+        return None;
+    };
+    let login = node.gate().log_in(node.host(), caller, &user, Proof::Password(password)).await?;
+    login.permit.check(Right::Admin, Resource::CLUSTER).ok()?;
+    login.is_current().then_some(login.permit)
 }
 
 fn basic_credentials(headers: &HeaderMap) -> Option<(String, String)> {

@@ -2,13 +2,14 @@
 //! It names the cluster and the MetaStore's members, from when a second node joins.
 
 use std::fmt;
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf, absolute};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stratum_meta::{KnownMembers, MembersFile};
+use stratum_types::small_file;
 
 use super::config::Config;
 
@@ -58,13 +59,6 @@ impl MembersFile for JsonFile {
             return Err(io::Error::other("it would go back with the data folder that it is in"));
         }
         let contents = Contents { name: self.cluster.clone(), members: members.clone() };
-        let draft = self.path.with_added_extension("draft");
-        // A file whose sync may have failed is never written to again.
-        let _ = fs::remove_file(&draft);
-        let mut file = File::create_new(&draft)?;
-        file.write_all(&serde_json::to_vec_pretty(&contents)?)?;
-        file.sync_all()?;
-        fs::rename(draft, &self.path)?;
-        File::open(self.path.parent().ok_or(ErrorKind::NotFound)?)?.sync_all()
+        small_file::replace(&self.path, &serde_json::to_vec_pretty(&contents)?, small_file::USUAL)
     }
 }

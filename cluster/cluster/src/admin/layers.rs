@@ -2,7 +2,7 @@
 //!
 //! Each shard's log decides what is on there, and a split's child starts as a copy of its parent.
 //! Any other new shard takes its switches from a record in the map, before it gets a dataset.
-//! A backup has no such record, so where that is silent a layer is off if it is off on the home shard.
+//! A backup has no such record, so a restore records the layers that are off on all of its shards.
 //!
 //! Leases are off by default. They save each read a round trip, but a holder whose machine is frozen
 //! with all its clocks serves stale reads. Switch them on only where that cannot happen. See
@@ -24,8 +24,8 @@ use crate::map::{Key, Map, Purpose, ShardRecord, Switches};
 
 /// For a new shard's replicas to start.
 const START_WAIT: Duration = Duration::from_secs(5);
-/// For the home shard to start, or to get over a failure.
-const HOME_WAIT: Duration = Duration::from_secs(30);
+/// For a shard to start, or to get over a failure.
+const SHARD_WAIT: Duration = Duration::from_secs(30);
 const ANSWER_WAIT: Duration = Duration::from_secs(1);
 const DEFAULT_RETRY_PAUSE: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -71,7 +71,7 @@ impl Node {
     /// Waits for the default to be recorded, so that it cannot undo the operator's next command.
     /// Giving up is safe, since leases are suspended until then.
     pub(crate) async fn await_lease_default(&self) {
-        let _ = self.host().timeout(HOME_WAIT, self.until_map(Map::has_lease_choice)).await;
+        let _ = self.host().timeout(SHARD_WAIT, self.until_map(Map::has_lease_choice)).await;
     }
 
     /// Keeps a replica from serving by lease until the map records a choice. By then its shard has
@@ -112,14 +112,12 @@ impl Node {
         if self.unused_among(shards).is_empty() {
             return Ok(());
         }
-        let mut inherited = self.retry_for(HOME_WAIT, || self.switches_of_home()).await?;
-        // The default may not have reached the home shard or the record yet.
-        inherited.insert(Lease::NAME.into(), false);
         let mut given = Switches::new();
         loop {
             let recorded =
                 self.read_record::<Switches>(Key::Switches).await.map_err(unavailable)?;
-            let mut switches = inherited.clone();
+            // The default may not have reached the record yet.
+            let mut switches = Switches::from([(Lease::NAME.into(), false)]);
             switches.extend(recorded.into_iter().flatten());
             if switches == given {
                 return Ok(());
@@ -139,18 +137,37 @@ impl Node {
         }
     }
 
-    /// The layers that are off there.
-    async fn switches_of_home(&self) -> Result<Switches, AdminError> {
-        let Some(home) = self.map().find_shard(&Purpose::HOME) else { return Ok(Switches::new()) };
-        let mut nodes = self.replicas_of(home).await?;
+    /// For a restore, once `shards` have their stores. Leases are left to their default.
+    pub(crate) async fn record_layers_off_on(
+        &self,
+        shards: impl Iterator<Item = LogId>,
+    ) -> Result<(), AdminError> {
+        let mut common: Option<BTreeSet<String>> = None;
+        for shard in shards {
+            let off = self.retry_for(SHARD_WAIT, || self.layers_off_on(shard)).await?;
+            let common = common.get_or_insert_with(|| off.clone());
+            common.retain(|layer| off.contains(layer) && layer != Lease::NAME);
+            if common.is_empty() {
+                return Ok(());
+            }
+        }
+        let note = |switches: Option<Switches>| {
+            let mut all = Switches::from_iter(common.clone()?.into_iter().map(|it| (it, false)));
+            all.extend(switches.into_iter().flatten());
+            Some(all)
+        };
+        self.update(Key::Switches, note).await.map(drop).map_err(unavailable)
+    }
+
+    async fn layers_off_on(&self, shard: LogId) -> Result<BTreeSet<String>, AdminError> {
+        let mut nodes = self.replicas_of(shard).await?;
         nodes.retain(|&node| !self.peers().health_if_watched(node).is_down());
         let census = Census::take_directly(self.peers(), &nodes, ANSWER_WAIT).await;
-        let reports = census.reports().remove(&home).unwrap_or_default();
+        let reports = census.reports().remove(&shard).unwrap_or_default();
         let serving = reports.into_values().filter(|it| it.is_serving(true));
         let foremost = serving.filter_map(|it| it.playing.as_ref()).max_by_key(|it| it.applied);
-        let why = || format!("a new shard takes its layers from {home}, which does not serve now");
-        let off = &foremost.ok_or_else(|| unavailable(why()))?.layers_off;
-        Ok(off.iter().map(|layer| (layer.clone(), false)).collect())
+        let silent = || unavailable(format!("{shard} does not serve, so its layers are not known"));
+        Ok(foremost.ok_or_else(silent)?.layers_off.iter().cloned().collect())
     }
 
     fn unused_among(&self, shards: &[LogId]) -> BTreeSet<LogId> {

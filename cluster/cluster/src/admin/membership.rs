@@ -12,7 +12,7 @@ use crate::map::{Key, Map, Roll};
 use crate::placement::union;
 use crate::{Location, Node, NodeLabels, NodeRecord};
 
-pub(super) const PRESENCE_WAIT: Duration = Duration::from_secs(2);
+pub(crate) const PRESENCE_WAIT: Duration = Duration::from_secs(2);
 const DRAIN_CHECK: Duration = Duration::from_millis(200);
 
 /// A node that asks to join.

@@ -29,9 +29,8 @@ use stratum_net::Handler;
 
 pub use self::founding::Founding;
 pub use self::inspection::{LevelFigures, ReplicaFigures};
-pub(crate) use self::membership::AreYouThere;
-pub(crate) use self::membership::members_of;
 pub use self::membership::{Admission, Applicant, Member, MemberState};
+pub(crate) use self::membership::{AreYouThere, PRESENCE_WAIT, members_of};
 pub use self::operator_clock::OperatorClock;
 pub(crate) use self::orders::{Done, Order, Task};
 pub use self::resume::Resumed;

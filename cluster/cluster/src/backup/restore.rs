@@ -153,6 +153,7 @@ impl Backups {
             Some(candidates) => self.restore_candidates(candidates, time).await?,
             None => self.restore_datasets(map).await?,
         }
+        self.node.record_layers_off_on(map.shards.keys().copied()).await?;
         self.node.make_default_instances().await?;
         self.node.await_lease_default().await;
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_access::{Keys, Permit, Resource, Right};
 use stratum_stack::{Database, Fault, View};
-use tonic::Status;
+use tonic::{Code, Status};
 
 use super::local::Local;
 use super::questions::Question;
@@ -44,7 +44,11 @@ impl Frontend {
                 return Ok(ids);
             }
             let (prefixes, spans) = writable(permit);
-            self.ask(Unwritable { caller, ids, prefixes, spans }).await
+            let denied = self.ask(Unwritable { caller, ids, prefixes, spans }).await?;
+            if !denied.is_empty() {
+                permit.note_denial("the lease is another's, and it may not write all of its keys");
+            }
+            Ok(denied)
         })
         .await
     }
@@ -61,7 +65,11 @@ impl Frontend {
         }
         self.check_leases(permit, &[id]).await?;
         let (prefixes, spans) = writable(permit);
-        self.revoke_by(Command::RevokeWithin { id, prefixes, spans }, id).await
+        let revoked = self.revoke_by(Command::RevokeWithin { id, prefixes, spans }, id).await;
+        if revoked.as_ref().is_err_and(|why| why.code() == Code::PermissionDenied) {
+            permit.note_denial("the lease has a key that it may not write");
+        }
+        revoked
     }
 
     pub(super) async fn time_to_live_within(

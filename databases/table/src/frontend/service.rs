@@ -150,7 +150,7 @@ impl TableStore for Service {
         let pb::DropTableRequest { table, if_id } = request.get_ref();
         let (tables, action) = (self.tables_for(&request)?, format!("drop table {table}"));
         let dropping = tables.drop_table(table, *if_id).map_err(Status::from);
-        let dropped = permit_of(&request).audited(action, dropping).await?;
+        let dropped = permit_of(&request).audited_if(action, dropping, |&it| it).await?;
         Ok(Response::new(pb::DropTableResponse { dropped }))
     }
 
@@ -176,7 +176,8 @@ impl TableStore for Service {
         let change = |tables: Tables| async move { tables.drop_index(table, column).await };
         let dropping = tables.change_at(table, *if_revision, change).map_err(Status::from);
         let action = format!("drop index {column} of table {table}");
-        let (dropped, other_revision) = permit_of(&request).audited(action, dropping).await?;
+        let (dropped, other_revision) =
+            permit_of(&request).audited_if(action, dropping, |it| it.0).await?;
         Ok(Response::new(pb::DropIndexResponse { dropped, other_revision }))
     }
 
@@ -204,7 +205,8 @@ impl TableStore for Service {
         let change = |tables: Tables| async move { tables.drop_global_index(table, columns).await };
         let dropping = tables.change_at(table, *if_revision, change).map_err(Status::from);
         let action = format!("drop global index {} of table {table}", columns.join(" "));
-        let (dropped, other_revision) = permit_of(&request).audited(action, dropping).await?;
+        let (dropped, other_revision) =
+            permit_of(&request).audited_if(action, dropping, |it| it.0).await?;
         Ok(Response::new(pb::DropIndexResponse { dropped, other_revision }))
     }
 

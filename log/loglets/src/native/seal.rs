@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
-use stratum_log::{Awaited, Offset, Record, Unavailable, resume_command};
+use stratum_log::{Awaited, LogletId, Offset, Outline, Record, Unavailable, resume_command};
 use stratum_types::NodeId;
 
 use super::handle::Native;
@@ -97,6 +97,9 @@ impl Native {
             };
             if enough {
                 match self.conclude(&sealed, committed).await {
+                    Ok(Offset::ZERO) if matches!(evidence, Evidence::Conclusive { .. }) => {
+                        return self.check_disks_reach_start(&sealed).map(|()| Offset::ZERO);
+                    }
                     Ok(end) => return Ok(end),
                     Err(Setback::Failed(why)) => return Err(why),
                     // That is no proof that the record was not committed. But it is always safe to
@@ -141,6 +144,28 @@ impl Native {
                     }
                 }
             }
+        }
+    }
+
+    /// For a segment that seems empty. If all of its servers went back, the log goes on only if the MetaStore went
+    /// back with them. It has not if they lack the end of an earlier segment, which a trim may hide from
+    /// everyone else. Each server judges by its own disk, and one that has that end will seal in its turn.
+    fn check_disks_reach_start(&self, sealed: &Sealed) -> Result<(), Unavailable> {
+        let LogletId { log, segment: live } = self.copy.id;
+        let went_back = |node| {
+            let standing = |(it, _): &(Witness, _)| self.membership.standing(node, it.incarnation);
+            sealed.get(&node).map(standing) == Some(Standing::RolledBack)
+        };
+        let chain = self.copies.chain(log).filter(|_| self.membership.nodes().all(went_back));
+        let outlines = chain.iter().flat_map(|chain| chain.outlines());
+        let last = outlines.filter(|it| it.number < live && it.end > Offset::ZERO).last();
+        let held = |segment| self.copies.storage.summary(LogletId { log, segment }).tail;
+        match last.filter(|it| held(it.number) < it.end) {
+            None => Ok(()),
+            Some(Outline { number, .. }) => Err(Unavailable(format!(
+                "its servers' disks have gone back to before the end of segment {number}; bring \
+                 their newest disks back, or accept the loss with `stratum recover`"
+            ))),
         }
     }
 

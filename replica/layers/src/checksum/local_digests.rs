@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stratum_host::{DiskPace, Instant};
+use stratum_host::{DiskPace, Instant, WallTime};
 use stratum_stack::{Condition, Context, Fault, Feature, Position, View};
 use tokio::sync::{Notify, mpsc};
 
@@ -17,6 +17,14 @@ use super::{Checksum, legacy, whole};
 const AUDITS_MAX: usize = 8;
 /// A disk that takes longer over one part of a digest hangs, though no write may have shown it.
 const PART_TIME_MAX: Duration = Duration::from_secs(120);
+
+/// How much an audit reads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Depth {
+    /// For a store that has just been copied, and was checked as it arrived.
+    Rows,
+    RowsAndDisk,
+}
 
 /// What this replica can tell of its own state.
 pub(super) struct LocalDigests {
@@ -34,10 +42,12 @@ pub(super) struct State {
     /// The rolling digest after each of the latest entries, and whether the last is in the store.
     pub history: VecDeque<(Position, u64)>,
     pub is_saved: bool,
-    /// The position that the apply batch being applied ends at, if it is to be audited.
-    pub audit_at: Option<Position>,
+    /// The audit that the apply batch being applied ends with, if any.
+    pub audit_at_end: Option<Depth>,
+    /// As the shard's state has it.
+    pub audit_due: Option<WallTime>,
     pub audits: BTreeMap<Position, DigestReply>,
-    pub unaudited: VecDeque<View>,
+    pub unaudited: VecDeque<(View, Depth)>,
     /// A replica is out of service until the digests up to this position are made.
     pub urgent_until: Position,
     /// When the latest part of the digest that is being made was begun.
@@ -81,14 +91,14 @@ impl LocalDigests {
     }
 
     /// Has the whole of `view` digested, after those that wait already.
-    pub fn queue(&self, state: &mut State, view: View) {
+    pub fn queue(&self, state: &mut State, view: View, depth: Depth) {
         state.audits.entry(view.position()).or_insert(DigestReply::Working);
-        state.unaudited.push_back(view);
+        state.unaudited.push_back((view, depth));
         if state.audits.len() > AUDITS_MAX {
             state.audits.pop_first();
         }
         if state.unaudited.len() > AUDITS_MAX
-            && let Some(skipped) = state.unaudited.pop_front()
+            && let Some((skipped, _)) = state.unaudited.pop_front()
         {
             state.audits.remove(&skipped.position());
         }
@@ -137,21 +147,31 @@ impl LocalDigests {
 
     async fn keep_digesting(&self, digested: mpsc::Sender<(u64, Position, u128)>) {
         loop {
-            let (store, view) = {
+            let (store, next) = {
                 let mut state = self.state.lock();
                 (state.store, state.unaudited.pop_front())
             };
-            let Some(view) = view else {
+            let Some((view, depth)) = next else {
                 self.audit_waits.notified().await;
                 continue;
             };
             let position = view.position();
             let host = self.context.host();
             let pace = Pace::new(self, position);
-            let digest = match view.has(Feature::DigestsAreSums) {
-                true => whole::digest(host, view, pace).await,
-                false => legacy::digest(host, view, pace).await,
+            let digesting = async {
+                match view.has(Feature::DigestsAreSums) {
+                    true => whole::digest(host, view, pace).await,
+                    false => legacy::digest(host, view, pace).await,
+                }
             };
+            let scrubbing = async {
+                match self.context.store().scrub().filter(|_| depth == Depth::RowsAndDisk) {
+                    Some(scrub) => whole::scrub(host, scrub, Pace::new(self, position)).await,
+                    None => Ok(()),
+                }
+            };
+            let (digest, scrubbed) = futures::join!(digesting, scrubbing);
+            let digest = digest.and_then(|digest| Ok(scrubbed.map(|()| digest)?));
             host.mark("checksum.digested");
             self.state.lock().part_began = None;
             let reply = digest.clone().map_or(DigestReply::Unknown, DigestReply::Digest);

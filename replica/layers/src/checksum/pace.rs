@@ -9,7 +9,7 @@ use super::local_digests::LocalDigests;
 /// A few milliseconds' work.
 pub(super) const BRIEF_PART_BYTES: usize = 2 << 20;
 /// Each part begins with a seek in every unmerged file, which costs little beside so many rows.
-const LONG_PART_BYTES: usize = 16 << 20;
+pub(super) const LONG_PART_BYTES: usize = 16 << 20;
 const REST_PER_WORK: u32 = 2;
 /// Until a digest ends, compactions must keep and copy each row that is replaced. So it reads at least
 /// this many times as much as is played meanwhile.

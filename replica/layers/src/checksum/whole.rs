@@ -6,10 +6,10 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use stratum_host::Host;
 use stratum_stack::{Fault, View};
-use stratum_store::END_OF_KEYS;
+use stratum_store::{END_OF_KEYS, Scrub, StoreError};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
-use super::pace::{BRIEF_PART_BYTES, Pace};
+use super::pace::{BRIEF_PART_BYTES, LONG_PART_BYTES, Pace};
 
 /// Keys whose rows have yet to be read.
 struct Span {
@@ -48,6 +48,30 @@ pub(super) async fn digest(host: &Host, view: View, mut pace: Pace<'_>) -> Resul
         if unread.is_empty() && reading.is_empty() {
             return Ok(digest);
         }
+        pace.end_part(start).await;
+    }
+}
+
+/// Checks the disk, whose blocks the digest may have taken from a cache.
+pub(super) async fn scrub(
+    host: &Host,
+    mut scrub: Box<dyn Scrub>,
+    mut pace: Pace<'_>,
+) -> Result<(), StoreError> {
+    loop {
+        // Each part reads ahead in every unmerged file, so a brief one would mostly do that.
+        let start = pace.begin_part(LONG_PART_BYTES);
+        let checking = move || Ok(scrub.check_part(LONG_PART_BYTES)?.then_some(scrub));
+        scrub = match host.unblock(checking).await {
+            Ok(Some(rest)) => rest,
+            Ok(None) => return Ok(()),
+            // As when the node is short of open files. To stop the replica would not mend that.
+            Err(StoreError::Disk(why)) => {
+                tracing::error!("an audit could not read the store's files from the disk: {why}");
+                return Ok(());
+            }
+            Err(damage) => return Err(damage),
+        };
         pace.end_part(start).await;
     }
 }

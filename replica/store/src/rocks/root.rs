@@ -2,7 +2,7 @@
 //! folder. Any other folder or sorted file there is left over from a transfer or a write.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
@@ -10,6 +10,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
+use stratum_types::small_file;
 
 use super::generation::{CLOSE_CHECK, CLOSE_WAIT_MAX, Generation, Setup, is_open_already};
 use super::pending::PENDING;
@@ -116,12 +117,8 @@ impl Root {
 
     /// After a failure, the next open may find either generation.
     pub fn point_at(&self, generation: &Generation) -> Result<(), StoreError> {
-        let draft = self.path.join("draft");
-        let mut file = File::create(&draft)?;
-        writeln!(file, "{}", generation.number)?;
-        file.sync_all()?;
-        fs::rename(draft, self.path.join(CURRENT))?;
-        Ok(self.folder.sync_all()?)
+        let line = format!("{}\n", generation.number);
+        Ok(small_file::replace(&self.path.join(CURRENT), line.as_bytes(), small_file::USUAL)?)
     }
 
     /// Its folders and sorted files.

@@ -10,6 +10,7 @@ use stratum_table_api::json::global_index;
 use stratum_table_api::pb;
 
 use super::{Args, notation};
+use crate::printing::escaped;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -153,7 +154,7 @@ impl Args {
             format!("table {table} (id {id})\n  shards: {shards}\n  {}", feed(feed_retention));
         for index in &indexes {
             let state = if index.is_ready { "ready" } else { "being built" };
-            text += &format!("\n  an index on {}: {state}", index.column);
+            text += &format!("\n  an index on {}: {state}", escaped(&index.column));
         }
         let indexes = indexes.iter().map(|it| json!({ "column": it.column, "ready": it.is_ready }));
         let mut json = json!({
@@ -164,7 +165,7 @@ impl Args {
             "feed_retention_ms": feed_retention.unwrap_or_default().as_millis(),
         });
         if let Some(what) = unfinished {
-            text += &format!("\n  unfinished, and closed to clients: {what}");
+            text += &format!("\n  unfinished, and closed to clients: {}", escaped(&what));
             json["unfinished"] = what.into();
         }
         let mut all_global = Vec::new();
@@ -172,11 +173,11 @@ impl Args {
             global_indexes
         {
             let state = match &obstacle {
-                Some(why) => format!("it waits, since {why}"),
+                Some(why) => format!("it waits, since {}", escaped(why)),
                 None => if ready { "ready" } else { "being built" }.into(),
             };
             let kind = if unique { "unique" } else { "global" };
-            text += &format!("\n  a {kind} index on {}: {state}", columns.join(" and "));
+            text += &format!("\n  a {kind} index on {}: {state}", escaped(&columns.join(" and ")));
             let obstacle = obstacle.unwrap_or_default();
             all_global.push(global_index(pb::GlobalIndex { columns, unique, ready, obstacle }));
         }
@@ -188,7 +189,11 @@ impl Args {
 }
 
 fn index(columns: &[String], is_global: bool) -> String {
-    format!("the {}index on {}", if is_global { "global " } else { "" }, columns.join(" and "))
+    format!(
+        "the {}index on {}",
+        if is_global { "global " } else { "" },
+        escaped(&columns.join(" and "))
+    )
 }
 
 fn feed(retention: Option<Duration>) -> String {

@@ -11,7 +11,7 @@ use anyhow::{Context, anyhow, ensure};
 use stratum_cluster::backup::{Restoration, Restored};
 use stratum_cluster::{Founding, Member};
 use stratum_meta::MEMBERS_MAX;
-use stratum_types::NodeId;
+use stratum_types::{NodeId, small_file};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use self::processes::Process;
@@ -215,7 +215,7 @@ fn found(
             super::access::tell_of_sealed_passwords(first);
         }
     }
-    Ok(File::create(marker)?.sync_all()?)
+    Ok(small_file::replace(marker, &[], small_file::USUAL)?)
 }
 
 /// Another cluster may have the ports. Then the node ends, and nothing must have been asked of that.

@@ -138,9 +138,8 @@ impl<B: Serve> Frontend<B> {
         let proof = Proof::DigestMd5(response.clone());
         let login = self.gate.as_ref()?.log_in(self.host(), caller, &response.user, proof).await?;
         let confirmation = login.confirmation(&response);
-        [caller, &login.permit]
-            .iter()
-            .any(|it| it.allows(Right::Read, WHOLE))
-            .then_some((login, confirmation))
+        let may_connect =
+            caller.allows(Right::Read, WHOLE) || login.permit.check(Right::Read, WHOLE).is_ok();
+        may_connect.then_some((login, confirmation))
     }
 }

@@ -1,7 +1,7 @@
 //! A cluster's certificate authority. It keeps its files, and those that it issues, in one folder.
 
 use std::collections::BTreeSet;
-use std::fs;
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};

@@ -31,3 +31,4 @@ Reviews, audits and hunts for bugs: what each tried, and what it found.
 - [What testers found in and around the fixes of format 5](tries-at-the-fixes-of-format-5.md)
 - [What the last checks of format 6 left open](tries-at-the-fixes-of-format-6.md)
 - [Rare failures of the backups' simulation and of `hang-fill`](backup-seeds-and-hang-fill.md)
+- [Three leads of the customer's list on rights and losses](leads-on-rights-and-losses.md)

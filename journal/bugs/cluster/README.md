@@ -53,3 +53,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Status invited a rollback during an outage](status-invited-a-rollback.md)
 - [A stopping relay reset a client that was still reading](relay-reset-a-slow-client.md)
 - [Peers over half a second away were found silent after each ping](far-peers-flapped.md)
+- [A layer that was off on the home shard alone was off on every new shard](home-shards-switches-spread.md)
+- [A loss of power emptied the configs that `node join` had written](joined-config-was-not-synced.md)

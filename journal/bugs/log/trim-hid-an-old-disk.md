@@ -14,3 +14,4 @@ A local log whose disk is unproven takes no trim past what that disk has. It wai
 ## What is left
 A native log whose servers **all** go back past its trim point, while the MetaStore does not, still goes on there. Its servers must learn commits that they missed,
 and do not keep apart what they held and what they heard. That was not tried.
+It was [mended later](all-servers-back-past-the-trim.md).

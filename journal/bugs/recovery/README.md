@@ -66,3 +66,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [`recover` waited for a seed that was drained](recover-awaited-a-drained-seed.md)
 - [A `recover` that woke from a pause recovered a shard that served again](woken-recover-recovered-a-serving-shard.md)
 - [An unsalted store of a lost history played on while the checksum layer was off](unsalted-store-of-a-lost-history.md)
+- [A shard that went back took writes before it had its tables' settings](shard-served-before-it-had-its-settings.md)

@@ -63,3 +63,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [In a log that was ahead, another node's count ended rows early](another-nodes-count-ended-rows.md) (replaced)
 - [One failed compaction ended back pressure until a restart](failed-compaction-ended-back-pressure.md)
 - [A store stayed locked after a full disk](store-stayed-locked-after-a-full-disk.md)
+- [A comparison of replicas read the cache, and not the disk](audit-read-the-cache.md)
+- [Restarts put the comparison of replicas off for ever](restarts-put-off-the-audit.md)

@@ -54,3 +54,6 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [An expired upper intermediate vouched, and a P-521 authority could not revoke](upper-intermediate-and-p521.md)
 - [The restored copy of a cluster with TLS had none](restored-copy-had-no-tls.md)
 - [Three gaps in the fixes of imports and restores](gaps-in-imports-and-restores.md)
+- [A drained node went on serving a client whose rights were removed](drained-node-kept-a-revoked-right.md)
+- [A restart during an outage brought a revoked right back, and opened `recover` to anyone](restart-forgot-the-grants.md)
+- [The audit log was neither whole nor true](audit-log-was-neither-whole-nor-true.md)

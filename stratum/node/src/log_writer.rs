@@ -64,7 +64,7 @@ impl Write for LogWriter {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
         // A thread that is ending has no such variable.
         let add_to_note =
-            |note: &RefCell<Option<Vec<u8>>>| Some(note.borrow_mut().as_mut()?.extend(line));
+            |note: &RefCell<Option<Vec<u8>>>| note.borrow_mut().as_mut().map(|it| it.extend(line));
         let is_note = OWN_NOTE.try_with(add_to_note) == Ok(Some(()));
         if !is_note && self.lines.try_send((line.to_vec(), None)).is_err() {
             self.dropped.fetch_add(1, Relaxed);

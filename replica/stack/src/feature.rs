@@ -185,6 +185,10 @@ features! {
         RejectionsAreConfirmed,
         /// A look-up's page names its cluster and its table.
         LookUpPagesAreStamped,
+        /// A shard that went back takes no command for a dataset until it has the map's settings or drop.
+        LossesAwaitSettings,
+        /// A shard's state says when its replicas are next to be compared.
+        AuditsAreScheduled,
     }
 }
 

@@ -58,6 +58,10 @@ impl Dropped {
         named.filter(|it| it.dataset.operation().is_none()).map(|it| it.dataset.id).max()
     }
 
+    pub fn latest(&self) -> impl Iterator<Item = &DroppedDataset> {
+        self.latest.iter()
+    }
+
     /// Those that `earlier` does not count, unless some of them are no longer listed.
     pub fn since(&self, earlier: &Self) -> Option<impl Iterator<Item = &DroppedDataset>> {
         let new = self.count.checked_sub(earlier.count)?;

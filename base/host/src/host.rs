@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 
 use crate::disk_health::DiskHealth;
 use crate::node_window::NodeWindow;
-use crate::{Disk, Instant, Metrics, Network, Task, WallTime};
+use crate::{CatchUpBudget, Disk, Instant, Metrics, Network, Task, WallTime};
 
 /// With smaller batches, gathering saves too little for the time that it adds to each request.
 const BUSY_THRESHOLD: usize = 24;
@@ -82,6 +82,7 @@ pub struct Host {
     /// The logical time, as it would have been when the steady clock began.
     pub(crate) logical_base: Arc<AtomicU64>,
     pub(crate) node_window: Arc<NodeWindow>,
+    catch_up_budget: CatchUpBudget,
     /// In nanoseconds. See [`Host::in_order`].
     highest_reading: Arc<AtomicU64>,
 }
@@ -108,6 +109,7 @@ impl Host {
             disk_health,
             logical_base,
             node_window,
+            catch_up_budget: CatchUpBudget::default(),
             highest_reading,
         }
     }
@@ -274,6 +276,10 @@ impl Host {
 
     pub fn disk(&self) -> Arc<dyn Disk> {
         self.machine.disk()
+    }
+
+    pub fn catch_up_budget(&self) -> &CatchUpBudget {
+        &self.catch_up_budget
     }
 
     /// What this node shows at `/metrics`.

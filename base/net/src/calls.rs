@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
+use std::time::Duration;
 
 use bytes::BytesMut;
 use parking_lot::Mutex;
@@ -10,6 +11,7 @@ use stratum_types::NodeId;
 use tokio::sync::oneshot;
 
 use crate::frame::Envelope;
+use crate::reply_room::ReplyCharge;
 use crate::strand::Strand;
 use crate::{Lane, Peers, Request};
 
@@ -103,16 +105,29 @@ pub struct Responder<R: Request> {
     peers: Peers,
     caller: NodeId,
     unanswered: Option<CallId>,
+    charge: Option<ReplyCharge>,
     request: PhantomData<fn(R)>,
 }
 
 impl<R: Request> Responder<R> {
     pub(crate) fn new(peers: Peers, caller: NodeId, id: CallId) -> Self {
-        Self { peers, caller, unanswered: Some(id), request: PhantomData }
+        Self { peers, caller, unanswered: Some(id), charge: None, request: PhantomData }
     }
 
     pub fn caller(&self) -> NodeId {
         self.caller
+    }
+
+    /// Waits for memory for a reply of about `bytes`, which is held until that is written. Gives
+    /// nothing if the caller no longer waits: its `limit` is over, or the way back has broken.
+    pub async fn with_room(mut self, bytes: usize, limit: Duration) -> Option<Self> {
+        let (host, link) = (self.peers.host(), self.peers.link(self.caller));
+        let strand = Strand::of_call(R::LANE, self.unanswered?);
+        let last_in_doubt = || link.callee.lock()[strand.index()].last_in_doubt;
+        let before = last_in_doubt();
+        let taking = link.reply_room(R::LANE).take(host.catch_up_budget(), bytes);
+        self.charge = Some(host.timeout(limit, taking).await.ok()?);
+        (last_in_doubt() == before).then_some(self)
     }
 
     pub fn reply(mut self, reply: &R::Reply) {
@@ -122,6 +137,7 @@ impl<R: Request> Responder<R> {
                 Strand::of_call(R::LANE, id),
                 Envelope::Reply(id),
                 reply,
+                self.charge.take(),
             );
         }
     }
@@ -135,6 +151,7 @@ impl<R: Request> Drop for Responder<R> {
                 Strand::of_call(R::LANE, id),
                 Envelope::Unanswered(id),
                 &(),
+                None,
             );
         }
     }

@@ -19,6 +19,7 @@ mod message;
 mod pace;
 mod peers;
 mod pings;
+mod reply_room;
 mod silence;
 mod strand;
 mod strangers;

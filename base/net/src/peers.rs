@@ -18,6 +18,7 @@ use crate::inbound::Handlers;
 use crate::introductions::Introductions;
 use crate::link::Link;
 use crate::pace::Pace;
+use crate::reply_room::ReplyCharge;
 use crate::strand::Strand;
 use crate::tunnel::Tunnels;
 use crate::{Affiliation, CallError, Handler, Identity, Lane, Message, Request, Responder};
@@ -232,7 +233,7 @@ impl Peers {
     /// Queues a message. It never waits: `false` means that the queue was full.
     pub fn send<M: Message>(&self, to: NodeId, message: &M) -> bool {
         let envelope = Envelope::Message(Route::of::<M>(self.topic));
-        self.post::<M>(to, Strand::first_of(M::LANE), envelope, message)
+        self.post::<M>(to, Strand::first_of(M::LANE), envelope, message, None)
     }
 
     /// How much waits to be written to a node on the first connection of a lane. A sender that
@@ -262,7 +263,7 @@ impl Peers {
         let (id, answered) = self.calls().begin(to, R::LANE);
         let call = OpenCall { peers: self.clone(), id };
         let envelope = Envelope::Request(Route::of::<R>(self.topic), id);
-        if !self.post::<R>(to, Strand::of_call(R::LANE, id), envelope, request) {
+        if !self.post::<R>(to, Strand::of_call(R::LANE, id), envelope, request, None) {
             self.calls().forget(id);
         }
         async move {
@@ -326,6 +327,7 @@ impl Peers {
         by: Strand,
         head: Envelope,
         body: &impl Serialize,
+        charge: Option<ReplyCharge>,
     ) -> bool {
         let link = self.link(to);
         let counts = || match head {
@@ -338,7 +340,7 @@ impl Peers {
         } else if counts() {
             self.note_use(&link)
         }
-        link.post(by, head, body)
+        link.post_charged(by, head, body, charge)
     }
 
     /// Must follow whatever makes a link need every tick.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use stratum_host::{Counter, Host, Instant};
+use stratum_host::{CatchUpBudget, Counter, Host, Instant};
 use stratum_log::{Chain, LogletId, Offset, Record, Segment, SegmentNumber, Unavailable};
 use stratum_types::LogId;
 use tokio::sync::{Notify, oneshot};
@@ -192,15 +192,17 @@ impl Copies {
         mut range: Range<Offset>,
         keeper: &Keeper,
     ) -> Result<(), Unavailable> {
-        let mut fetched = (range.start, Vec::new());
+        let (mut fetched, mut _room_of_fetched) = ((range.start, Vec::new()), None);
         while let Some(hole) = self.storage.first_missing(loglet, range.clone()) {
             let lacking = format!("segment {} from record {}", segment.number, hole.start);
             *keeper.stock.lock() = Stock::Lacking(lacking);
             let holders = self.holders(loglet, &segment.config.servers);
-            let fetching =
-                self.fetch_in_parts::<true>(loglet, holders, hole.clone(), FETCH_BYTES_MAX);
+            let room = self.host().catch_up_budget().try_reserve(FETCH_BYTES_MAX);
+            let bytes_max =
+                if room.is_some() { FETCH_BYTES_MAX } else { CatchUpBudget::SMALL_STEP_BYTES };
+            let fetching = self.fetch_in_parts::<true>(loglet, holders, hole.clone(), bytes_max);
             let (stored, records) = futures::join!(self.store(loglet, fetched), fetching);
-            fetched = (hole.start, stored.and(records)?);
+            (fetched, _room_of_fetched) = ((hole.start, stored.and(records)?), room);
             range.start = hole.start + fetched.1.len() as u64;
         }
         self.store(loglet, fetched).await

@@ -127,6 +127,9 @@ impl Copies {
             }
             let (own, bytes_max) = (copies.clone(), bytes_max.min(READ_BYTES_MAX));
             let reading = async move {
+                let Some(responder) = responder.with_room(bytes_max, READ_TIME_MAX).await else {
+                    return;
+                };
                 let entries = own.read_own_trimmed(log, from, bytes_max, true).await;
                 responder.reply(&entries.map(|it| (it.segment, it.payloads)));
             };

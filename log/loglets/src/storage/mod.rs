@@ -250,6 +250,11 @@ impl Storage {
         reader::read(&self.shared, loglet, from..until, bytes_max).await
     }
 
+    /// About how much memory that [`read`](Self::read) takes. It is none if it needs no file.
+    pub fn bytes_to_load(&self, loglet: LogletId, range: Range<Offset>, bytes_max: usize) -> usize {
+        reader::bytes_to_load(&self.shared.state.lock(), loglet, range, bytes_max)
+    }
+
     /// The first stretch of `range` that is neither held nor trimmed.
     pub fn first_missing(&self, loglet: LogletId, range: Range<Offset>) -> Option<Range<Offset>> {
         self.shared.state.lock().first_missing(loglet, range)

@@ -39,6 +39,18 @@ pub async fn read(
     }
 }
 
+pub fn bytes_to_load(
+    state: &State,
+    loglet: LogletId,
+    wanted: Range<Offset>,
+    bytes_max: usize,
+) -> usize {
+    let Some(uncached) = state.cache.first_gap(loglet, wanted.clone()) else { return 0 };
+    let pieces = state.index.contiguous(loglet, uncached.start..wanted.end);
+    let spans = Load::plan(state, pieces, bytes_max).0.into_iter().map(|it| it.piece.extent.span());
+    spans.map(|span| (span.end - span.start) as usize).sum()
+}
+
 /// The result of a read, so far.
 struct Run {
     records: Vec<Record>,

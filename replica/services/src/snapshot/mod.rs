@@ -40,6 +40,13 @@ impl Default for Settings {
     }
 }
 
+impl Settings {
+    /// A receiver then asks again.
+    fn answer_wait(&self) -> Duration {
+        self.patience / 2
+    }
+}
+
 pub struct Snapshot {
     context: Context<Self>,
     settings: Settings,

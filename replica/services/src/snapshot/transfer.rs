@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use stratum_host::Instant;
@@ -21,8 +22,8 @@ use super::messages::{BorrowIncrement, CheckpointHandleId, IsSound, Manifest, Re
 use super::pace::Pace;
 use super::receiver::{BORROW_WAIT, RETRY_PAUSE};
 
-/// Enough to keep each connection of the bulk lane busy.
-const CHUNKS_IN_FLIGHT: usize = 12;
+/// Enough to keep each connection of the bulk lane busy. All but one need room in the node's budget.
+const CHUNKS_IN_FLIGHT_MAX: usize = 12;
 const FINDING_PAUSE: Duration = Duration::from_millis(20);
 /// Until the store may be installed, rounds are so far apart that each has about this many chunks. Each has
 /// the donor flush, and a few dozen small files would stop its writes for a compaction.
@@ -330,11 +331,19 @@ impl Transfer<'_> {
         let host = self.service.context.host();
         let (began, bytes, chunks) = (host.now(), manifest.bytes(), self.chunks_of(manifest));
         let mut chunks_left = chunks.len();
-        let mut chunks = futures::stream::iter(chunks)
-            .map(async |chunk| self.ask(&chunk).await.map(|bytes| (chunk.file, bytes)))
-            .buffered(CHUNKS_IN_FLIGHT);
-        while let Some(fetched) = chunks.next().await {
-            let ((file, bytes), clock) = (fetched?, host.clone());
+        let (mut unasked, mut in_flight) = (chunks.into_iter().peekable(), FuturesOrdered::new());
+        loop {
+            while in_flight.len() < CHUNKS_IN_FLIGHT_MAX
+                && let Some(next) = unasked.peek()
+                && let reservation = host.catch_up_budget().try_reserve(next.length as usize)
+                && let Some(chunk) = unasked.next_if(|_| reservation.is_some() || in_flight.is_empty())
+            {
+                in_flight.push_back(async move {
+                    self.ask(&chunk).await.map(|bytes| (chunk.file, bytes, reservation))
+                });
+            }
+            let Some(fetched) = in_flight.next().await else { break };
+            let ((file, bytes, _reservation), clock) = (fetched?, host.clone());
             let length = bytes.len();
             host.mark("snapshot.chunk_received");
             room.release(length as u64);
@@ -389,7 +398,7 @@ impl Transfer<'_> {
         let (host, peers, patience) = (context.host(), context.peers(), settings.patience);
         let deadline = host.now() + patience;
         loop {
-            match peers.call(donor, request, patience / 2).await {
+            match peers.call(donor, request, settings.answer_wait()).await {
                 Ok(reply) => return reply,
                 Err(error) if host.now() > deadline || peers.health(donor) == Health::Gone => {
                     return Err(text(error));

@@ -1,39 +1,49 @@
 //! Reads the log ahead of a player that is far behind, so that apply waits for no disk and no peer.
+//!
+//! That takes room in the node's [budget](CatchUpBudget). A player that finds none makes small reads.
 
-use stratum_host::Task;
+use stratum_host::{CatchUpBudget, Reservation, Task};
 use stratum_types::{Entries, Mark, Position};
 use tokio::sync::mpsc;
 
 use super::Replica;
 use crate::Trimmed;
 
-const READ_BYTES_MAX: usize = 1 << 20;
+const OWN_READ_BYTES_MAX: usize = CatchUpBudget::SMALL_STEP_BYTES;
 /// Larger reads come from a peer in several parts at once, and make for fewer hand-offs to apply.
 const READ_AHEAD_BYTES_MAX: usize = 4 << 20;
+/// A read ahead that brings less is near the end of the log.
+const READ_AHEAD_BYTES_MIN: usize = 512 << 10;
 const READS_AHEAD_MAX: usize = 2;
+
+type Read = (Entries, Reservation);
 
 pub(super) struct ReadAhead {
     replica: Replica,
     /// What follows the last entries that were given out.
-    ahead: Option<(mpsc::Receiver<Entries>, Task)>,
+    ahead: Option<(mpsc::Receiver<Read>, Task)>,
+    /// Of those entries, until the player asks for more.
+    playing: Option<Reservation>,
 }
 
 impl ReadAhead {
     pub fn new(replica: &Replica) -> Self {
-        Self { replica: replica.clone(), ahead: None }
+        Self { replica: replica.clone(), ahead: None, playing: None }
     }
 
     /// Like [`Replica::read_at`]. It may be cancelled.
     pub async fn read_at(&mut self, mark: Mark) -> Result<Entries, Trimmed> {
+        self.playing = None;
         if let Some((reads, _)) = &mut self.ahead
-            && let Some(entries) = reads.recv().await
+            && let Some((entries, reservation)) = reads.recv().await
             && entries.start == mark
         {
+            self.playing = Some(reservation);
             return Ok(entries);
         }
         self.ahead = None;
-        let entries = self.replica.read_at(mark, READ_BYTES_MAX).await?;
-        if let Some(next) = self.replica.backlog_after(&entries) {
+        let entries = self.replica.read_at(mark, OWN_READ_BYTES_MAX).await?;
+        if let Some(next) = self.replica.backlog_after(&entries, OWN_READ_BYTES_MAX / 2) {
             let (host, (sender, reads)) =
                 (self.replica.shared.peers.host(), mpsc::channel(READS_AHEAD_MAX));
             host.mark("stack.read_ahead");
@@ -44,22 +54,27 @@ impl ReadAhead {
 }
 
 impl Replica {
-    /// Where the log goes on, if a read was cut short by its size.
-    fn backlog_after(&self, entries: &Entries) -> Option<Position> {
+    /// Where the log goes on, if a read weighs over `bytes_min`, and so was cut short by its size.
+    fn backlog_after(&self, entries: &Entries, bytes_min: usize) -> Option<Position> {
         let next = entries.start.position + entries.payloads.len() as u64;
-        let bytes: usize = entries.payloads.iter().map(|payload| payload.len()).sum();
-        (bytes > READ_BYTES_MAX / 2 && self.shared.log.committed() > next).then_some(next)
+        (weight_of(entries) > bytes_min && self.shared.log.committed() > next).then_some(next)
     }
 
     /// It leaves the end of the log, and any trouble, to the player's own reads.
-    async fn read_on(self, from: Position, reads: mpsc::Sender<Entries>) {
-        let mut next = Some(from);
+    async fn read_on(self, from: Position, reads: mpsc::Sender<Read>) {
+        let (budget, mut next) = (self.shared.peers.host().catch_up_budget(), Some(from));
         while let Some(from) = next
-            && let Ok(room) = reads.reserve().await
+            && let Ok(place) = reads.reserve().await
+            && let Some(mut reservation) = budget.try_reserve(READ_AHEAD_BYTES_MAX)
             && let Ok(entries) = self.shared.log.read_marked(from, READ_AHEAD_BYTES_MAX).await
         {
-            next = self.backlog_after(&entries);
-            room.send(entries);
+            next = self.backlog_after(&entries, READ_AHEAD_BYTES_MIN);
+            reservation.shrink_to(weight_of(&entries));
+            place.send((entries, reservation));
         }
     }
+}
+
+fn weight_of(entries: &Entries) -> usize {
+    entries.payloads.iter().map(|payload| size_of_val(payload) + payload.len()).sum()
 }

@@ -5,18 +5,22 @@
 
 use std::sync::Arc;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
-/// Clones share it.
-#[derive(Clone)]
-pub struct CatchUpBudget(Arc<Semaphore>);
+/// More is reserved only while several shards catch up, or one is far behind.
+const BUSY_BYTES: usize = 8 << 20;
+
+pub struct CatchUpBudget {
+    free: Arc<Semaphore>,
+    busy: Notify,
+}
 
 /// Bytes of the budget, until it is dropped.
 pub struct Reservation(OwnedSemaphorePermit);
 
 impl Default for CatchUpBudget {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(Self::BYTES)))
+        Self { free: Arc::new(Semaphore::new(Self::BYTES)), busy: Notify::new() }
     }
 }
 
@@ -27,13 +31,25 @@ impl CatchUpBudget {
     pub const SMALL_STEP_BYTES: usize = 256 << 10;
 
     pub fn try_reserve(&self, bytes: usize) -> Option<Reservation> {
-        self.0.clone().try_acquire_many_owned(permits(bytes)).ok().map(Reservation)
+        self.free.clone().try_acquire_many_owned(permits(bytes)).ok().map(|it| self.granted(it))
     }
 
     /// It goes before those that only try. It may never end, so the caller needs another way on.
     pub async fn reserve(&self, bytes: usize) -> Reservation {
-        let permit = self.0.clone().acquire_many_owned(permits(bytes)).await;
-        Reservation(permit.expect("the semaphore is never closed"))
+        let permit = self.free.clone().acquire_many_owned(permits(bytes)).await;
+        self.granted(permit.expect("the semaphore is never closed"))
+    }
+
+    /// Waits until much has been reserved at once, since this last returned. It is for one waiter.
+    pub async fn until_busy(&self) {
+        self.busy.notified().await;
+    }
+
+    fn granted(&self, permit: OwnedSemaphorePermit) -> Reservation {
+        if Self::BYTES - self.free.available_permits() >= BUSY_BYTES {
+            self.busy.notify_one();
+        }
+        Reservation(permit)
     }
 }
 

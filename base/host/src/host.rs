@@ -33,6 +33,10 @@ pub trait Machine: Send + Sync + 'static {
     fn spawn_sync(&self, work: Box<dyn FnOnce() + Send>) {
         self.spawn_blocking(work);
     }
+    /// See [`Host::unblock_read`].
+    fn spawn_read(&self, work: Box<dyn FnOnce() + Send>) {
+        self.spawn_blocking(work);
+    }
     /// Runs `work` where it holds up no task and no other work, even if it never returns.
     fn spawn_isolated(&self, work: Box<dyn FnOnce() + Send>);
     /// See [`Host::isolate_if_slow`].
@@ -82,7 +86,7 @@ pub struct Host {
     /// The logical time, as it would have been when the steady clock began.
     pub(crate) logical_base: Arc<AtomicU64>,
     pub(crate) node_window: Arc<NodeWindow>,
-    catch_up_budget: CatchUpBudget,
+    catch_up_budget: Arc<CatchUpBudget>,
     /// In nanoseconds. See [`Host::in_order`].
     highest_reading: Arc<AtomicU64>,
 }
@@ -109,7 +113,7 @@ impl Host {
             disk_health,
             logical_base,
             node_window,
-            catch_up_budget: CatchUpBudget::default(),
+            catch_up_budget: Arc::default(),
             highest_reading,
         }
     }
@@ -228,6 +232,18 @@ impl Host {
     {
         let (work, result) = with_result(work);
         self.machine.spawn_blocking(work);
+        result
+    }
+
+    /// Like [`unblock`](Self::unblock), for reads into large buffers. A thread keeps some of that
+    /// memory, so they go to as few as will do. The caller must bound how many it starts.
+    pub fn unblock_read<T, W>(&self, work: W) -> impl Future<Output = T> + Send + use<T, W>
+    where
+        T: Send + 'static,
+        W: FnOnce() -> T + Send + 'static,
+    {
+        let (work, result) = with_result(work);
+        self.machine.spawn_read(work);
         result
     }
 

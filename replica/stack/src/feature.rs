@@ -175,6 +175,8 @@ features! {
         UnfinishedDatasets,
     }
     Ninth {
+        /// A replica reports the writes that it has proposed, and a shard's load is their sum.
+        LoadByProposers,
     }
 }
 

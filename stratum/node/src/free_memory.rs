@@ -2,7 +2,7 @@
 //!
 //! The allocator keeps a freed page for a second, and meanwhile other threads take fresh ones. So a
 //! client whose large messages pass through twenty threads could make a node grow by 400 MB, though
-//! it never held a third of that. Pages that are given back cost faults when they are used again, so
+//! it never held a third of that, and so could a catch-up. Pages that are given back cost faults when they are used again, so
 //! that is done only once the node is well beyond the most that it has lately needed.
 //!
 //! The allocator gives pages back on whichever thread frees one, and that and the faults stop a loop
@@ -64,10 +64,17 @@ pub(super) async fn keep_purging(host: Host, budget: Budget, stores: StoreMemory
     let mut collapse_due = host.now();
     loop {
         let pause = if keeper.large.is_some() { LARGE_LOOK_PAUSE } else { LOOK_PAUSE };
-        let charging = host.timeout_at(host.next_tick(pause), budget.until_large_charge());
+        let until_charged = async {
+            tokio::select! {
+                biased;
+                () = budget.until_large_charge() => {}
+                () = host.catch_up_budget().until_busy() => {}
+            }
+        };
+        let charging = host.timeout_at(host.next_tick(pause), until_charged);
         let (is_charged, bytes) = (charging.await.is_ok(), private_bytes().unwrap_or(usize::MAX));
-        huge_pages::take_up_if_grown(bytes);
-        if keeper.large.is_some() && host.now() >= collapse_due {
+        let has_huge_pages = huge_pages::use_if_worthwhile(bytes, &keeper.stores);
+        if has_huge_pages && keeper.large.is_some() && host.now() >= collapse_due {
             collapse_due = host.now() + COLLAPSE_PERIOD;
             drop(host.unblock(huge_pages::collapse_small_pages));
         }

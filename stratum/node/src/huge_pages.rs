@@ -1,5 +1,5 @@
 //! Huge pages speed up a node that holds much, and treble the memory of one that holds little. So a
-//! node starts without them, and takes them up once it has grown.
+//! node starts without them, and takes them up once it has grown, unless it has too many stores.
 //!
 //! They also shorten a failover. The kernel unmaps a killed process before it closes its sockets, which
 //! takes over 100 ms for each gigabyte of small pages.
@@ -9,7 +9,15 @@ use std::time::Duration;
 
 use rustix::thread::disable_transparent_huge_pages;
 
+use super::store_memory::StoreMemory;
+
 const SMALL_BYTES_MAX: usize = 48 << 20;
+/// Each busy store keeps a thread or two, and each thread has pages of its own that it hardly uses.
+/// Huge pages make all of those resident. See `journal/bugs/overload/returning-nodes-swelled.md`.
+const WASTE_BYTES_A_STORE: usize = 8 << 20;
+/// So much may be wasted, or this fraction of the stores' budget.
+const WASTE_BYTES_MIN: usize = 128 << 20;
+const WASTE_SHARE: usize = 8;
 pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// A mapping with less in small pages is left alone. That includes every thread's stack.
 const COLLAPSED_KIB_MIN: usize = 16 << 10;
@@ -22,11 +30,13 @@ pub fn forgo() {
     let _ = disable_transparent_huge_pages(true);
 }
 
-/// Takes the node's [size](private_bytes).
-pub(super) fn take_up_if_grown(bytes: usize) {
-    if bytes > SMALL_BYTES_MAX {
-        let _ = disable_transparent_huge_pages(false);
-    }
+/// Takes the node's [size](private_bytes). Returns whether fresh memory comes in huge pages from now on.
+pub(super) fn use_if_worthwhile(bytes: usize, stores: &StoreMemory) -> bool {
+    let waste_max = WASTE_BYTES_MIN.max(stores.bytes() / WASTE_SHARE);
+    let is_worthwhile =
+        bytes > SMALL_BYTES_MAX && stores.rows.stores() * WASTE_BYTES_A_STORE <= waste_max;
+    let _ = disable_transparent_huge_pages(!is_worthwhile);
+    is_worthwhile
 }
 
 /// Moves into huge pages what the node took before it had them, and what RocksDB has from the C library,

@@ -92,6 +92,11 @@ impl Machine for RealMachine {
         self.runtime.spawn_blocking(work);
     }
 
+    /// The runtime's threads would take turns.
+    fn spawn_read(&self, work: Box<dyn FnOnce() + Send>) {
+        isolated::spawn(self.runtime.clone(), work);
+    }
+
     fn spawn_isolated(&self, work: Box<dyn FnOnce() + Send>) {
         isolated::spawn(self.runtime.clone(), work);
     }

@@ -14,6 +14,9 @@ use crate::{Location, Node, NodeLabels, NodeRecord};
 
 pub(super) const PRESENCE_WAIT: Duration = Duration::from_secs(2);
 const DRAIN_CHECK: Duration = Duration::from_millis(200);
+/// A drain looks for a lack of room once nothing has moved for this long. By then the disks' figures
+/// are those from after the last move.
+const STANDSTILL: Duration = Duration::from_secs(15);
 
 /// A node that asks to join.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -111,9 +114,10 @@ impl Node {
     }
 
     /// Has everything moved off a node, and returns once it may be switched off. The drain goes on
-    /// even if nobody waits for it.
+    /// even if nobody waits for it, or it has run out of room.
     pub async fn drain(&self, node: NodeId) -> Result<(), AdminError> {
         self.begin_drain(node).await?;
+        let mut still_since = self.host().now();
         loop {
             match self.state_of(node) {
                 // The MetaStore confirms what this node's lagging map only suggests.
@@ -121,8 +125,23 @@ impl Node {
                 Some(MemberState::Drained | MemberState::Draining) => {}
                 _ => return Err(unavailable(format!("the drain of {node} was cancelled"))),
             }
+            if self.map().shards.values().any(|it| it.moving.is_some()) {
+                still_since = self.host().now();
+            } else if self.host().now() - still_since > STANDSTILL {
+                self.check_drain_has_room(node).await?;
+                still_since = self.host().now();
+            }
             self.host().sleep(DRAIN_CHECK).await;
         }
+    }
+
+    /// Disks may have filled since the drain was accepted.
+    async fn check_drain_has_room(&self, node: NodeId) -> Result<(), AdminError> {
+        let rooms = self.survey_rooms().await;
+        let map = self.map();
+        rooms.check_drain(&map, &map.roll, node).map_err(|why| {
+            AdminError::Invalid(format!("the drain of {node} waits for room: {why}"))
+        })
     }
 
     /// Like [`drain`](Self::drain), but does not wait.
@@ -132,11 +151,11 @@ impl Node {
             map.check_holds_nothing_unfinished(node).map_err(AdminError::Invalid)?;
             if roll.draining.insert(node) {
                 check_drain(map, &roll, node, &self.meta().status().members)?;
-                for (&shard, record) in &map.shards {
+                for record in map.shards.values() {
                     let copies = record.destination().replicas.contains(&node).into();
                     map.check_builds_for(record, copies).map_err(AdminError::Invalid)?;
-                    rooms.check_copies(shard, map.nodes_free_for(record), copies)?;
                 }
+                rooms.check_drain(map, &roll, node)?;
             }
             Ok(roll)
         })

@@ -318,7 +318,7 @@ fn describe(
         committed: heard().map(|(_, report)| report.committed).fold(chain.live().start, Ord::max),
         leaseholders: foremost.and_then(|playing| playing.leaseholder).into_iter().collect(),
         layers_off: foremost.map_or(Vec::new(), |playing| playing.layers_off.clone()),
-        load: ShardLoad::of_all(playing().map(|(_, playing)| playing.load)),
+        load: ShardLoad::of_all(heard().map(|(_, report)| report)),
         backup_delay_seconds: playing().map(|(_, it)| it.backup_delay_seconds).fold(0, Ord::max),
         held_seconds: foremost.map_or(0, |playing| playing.held_seconds),
         parent: record.lineage.parent,

@@ -43,6 +43,12 @@ impl Absences {
         self.since.iter().filter(move |(_, since)| now - **since >= time).map(|(&node, _)| node)
     }
 
+    /// Who has been down for less time than an outage is given.
+    pub fn awaited(&self, now: Instant, patience: Duration) -> impl Iterator<Item = NodeId> {
+        let is_recent = move |since: Instant| now - since < patience * OUTAGE_PATIENCE;
+        self.since.iter().filter(move |(_, since)| is_recent(**since)).map(|(&node, _)| node)
+    }
+
     /// Who is to be replaced: those who were and are still down, and those who have outstayed
     /// `patience`.
     pub fn lost(&self, now: Instant, patience: Duration, roll: &Roll) -> BTreeSet<NodeId> {

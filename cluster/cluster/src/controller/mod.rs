@@ -283,6 +283,9 @@ impl Controller {
         let mut layout =
             map.layout(|node| self.tally.down.contains(&node) || self.shunned.contains_key(&node));
         map.dedicate_nodes(&mut layout, &meta_members);
+        let awaited = self.absences.awaited(self.node.host().now(), self.settings.replace_after);
+        let awaited = &BTreeSet::from_iter(awaited) - &map.roll.draining;
+        layout.await_only(|node| awaited.contains(&node));
         self.distrusted.keys().for_each(|&node| layout.close(node));
         layout.set_headrooms(|node| self.tally.headroom_of(node));
         (layout, map.shards.iter().map(describe).collect())
@@ -315,6 +318,7 @@ impl Controller {
         }
         let now = self.node.meta().status().members;
         // Even in an outage. A member is cheap to copy, and beside two dead, one reboot stops the store.
+        // But no more are replaced than can be without crowding a zone.
         let dead =
             self.absences.down_for(self.node.host().now(), self.settings.replace_after).collect();
         let Some(members) =

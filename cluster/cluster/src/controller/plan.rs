@@ -9,7 +9,7 @@ use stratum_types::{LogId, NodeId};
 use super::ControllerSettings;
 use super::growth::{LastSplit, shards_to_split};
 use crate::map::{Move, Reason};
-use crate::placement::{Bulk, COPIES, Layout, Placement, Weight, union};
+use crate::placement::{Bulk, COPIES, Layout, Placement, Weight, union, without};
 
 /// A move has one node read a whole store and another write it, each beside its usual work.
 const MOVES_PER_NODE_MAX: usize = 2;
@@ -85,6 +85,19 @@ impl Shard {
         self.moving.as_ref().map_or(&self.placement, |moving| &moving.to)
     }
 
+    fn must_leave(&self, node: NodeId, layout: &Layout) -> bool {
+        layout.presence(node).is_leaving || self.broken.contains(&node)
+    }
+
+    /// Where a repair would take it.
+    fn mended(&self, layout: &Layout) -> Placement {
+        let must_go = |node| self.must_leave(node, layout);
+        let fits = |node| self.fits_on(node, layout, Reason::Repair);
+        let kept = layout.members_to_keep(&self.placement.servers, &must_go, &fits);
+        let is_unfit = |node| (must_go(node) && !kept.contains(&node)) || !fits(node);
+        layout.mend(&self.placement, self.replicas_wanted, &is_unfit)
+    }
+
     /// Whether `node` has it already, or has the build and the disk space for it. Repair may go into
     /// the reserve.
     fn fits_on(&self, node: NodeId, layout: &Layout, reason: Reason) -> bool {
@@ -109,9 +122,10 @@ impl<'a> Planner<'a> {
 
     fn count_moves(&mut self, is_meant: impl Fn(&Shard) -> bool) {
         for shard in self.shards.iter().filter(|shard| is_meant(shard)) {
-            // One that waits for a majority copies nothing, and must not hold the others up.
-            if let Some(Move { to, reason, .. }) = &shard.moving
+            // One that waits for a majority or a zone copies nothing, and must not hold the others up.
+            if let Some(Move { from, to, reason, .. }) = &shard.moving
                 && self.layout.has_majority_up(&to.servers)
+                && !are_all(&to.newcomers(from), |node| self.layout.is_awaited(node))
             {
                 self.engage(shard, to, *reason);
             }
@@ -137,38 +151,85 @@ impl<'a> Planner<'a> {
         self.steps
     }
 
-    /// Turns moves away from newcomers that have `failed` them, and from any node that is leaving.
+    /// Turns moves away from newcomers that have `failed` them, from any node that is leaving, and
+    /// from a zone that they need no longer crowd.
     pub fn redirect(&mut self, failed: &BTreeSet<NodeId>) {
         for shard in self.shards {
-            let Some(Move { from, to, reason, .. }) = &shard.moving else { continue };
+            let Some(moving @ Move { from, to, reason, .. }) = &shard.moving else { continue };
             let (layout, newcomers) = (&self.layout, to.newcomers(from));
-            let must_go = |node| {
-                layout.presence(node).is_leaving
-                    || shard.broken.contains(&node)
-                    || (newcomers.contains(&node) && failed.contains(&node))
-                    || !shard.fits_on(node, layout, Reason::Repair)
+            let has_failed = |node| newcomers.contains(&node) && failed.contains(&node);
+            let must_go = |node| shard.must_leave(node, layout) || has_failed(node);
+            let fits = |node| shard.fits_on(node, layout, Reason::Repair);
+            let kept = layout.members_to_keep(&to.servers, &must_go, &fits);
+            // A move ends only with all of its newcomers, so it waits for none while it has other work.
+            let may_wait = *reason == Reason::Repair
+                && are_all(&newcomers, |node| kept.contains(&node) && layout.is_awaited(node))
+                && !without(&to.nodes(), &kept).into_iter().any(must_go);
+            let kept = if may_wait { kept } else { without(&kept, &newcomers) };
+            let must_go = |node| (must_go(node) && !kept.contains(&node)) || !fits(node);
+            let other = match to.nodes().into_iter().any(must_go) {
+                true => layout.mend(to, shard.replicas_wanted, &must_go),
+                false => to.clone(),
             };
-            if !to.nodes().into_iter().any(must_go) {
-                continue;
-            }
-            let other = layout.mend(to, shard.replicas_wanted, &must_go);
             let is_doomed = |to: &Placement| to.newcomers(from).into_iter().any(must_go);
             let should_undo = is_doomed(&other) || (is_doomed(to) && *reason != Reason::Repair);
             if should_undo && layout.has_majority_up(&from.servers) {
-                self.commit(shard, from.clone(), Reason::Undo);
+                self.turn(shard, from.clone(), Reason::Undo);
             } else if other != *to {
-                self.commit(shard, other, Reason::Repair);
+                self.turn(shard, other, Reason::Repair);
+            } else {
+                self.turn_out_of_zone(shard, moving);
             }
         }
     }
 
+    fn turn_out_of_zone(&mut self, shard: &Shard, Move { from, to, reason, .. }: &Move) {
+        if matches!(reason, Reason::Operator | Reason::Undo) {
+            return;
+        }
+        // A newcomer is the first to give way, so that one copy is made and not two.
+        let mut servers = to.servers.clone();
+        servers.sort_by_key(|&node| from.contains(node));
+        let is_free = |node| self.moves.get(&node) < Some(&MOVES_PER_NODE_MAX);
+        let fits = |node| shard.fits_on(node, &self.layout, *reason);
+        let spread = self.layout.spread_over_zones(&servers, &|node| fits(node) && is_free(node));
+        let Some(servers) = spread else { return };
+        let other = self.layout.with_replicas(servers, to, shard.replicas_wanted, &|it| !fits(it));
+        let reason = if other == *from { Reason::Undo } else { *reason };
+        self.turn(shard, other, reason);
+    }
+
+    /// Sends a move that is under way elsewhere.
+    fn turn(&mut self, shard: &Shard, to: Placement, reason: Reason) {
+        let engaged = shard.destination().newcomers(&shard.placement);
+        for node in without(&to.newcomers(&shard.placement), &engaged) {
+            self.layout.take_headroom(node, shard.disk_bytes);
+            *self.moves.entry(node).or_default() += 1;
+        }
+        self.commit(shard, to, reason);
+    }
+
     /// Takes shards off the nodes that are leaving, and gives them the copies that they lack. Those
     /// with the fewest copies alive go first. Those that are down get only the slots that are left.
+    /// Then it spreads those that depend on one zone, which cannot wait for calm either.
     pub fn mend(&mut self) {
         let (down, serving) = self.movable().into_iter().partition(|shard| shard.is_down);
         self.mend_each(serving);
         self.count_moves(|shard| shard.is_down);
         self.mend_each(down);
+        if self.layout.can_outlive_any_zone(COPIES, |_| true) {
+            self.movable().into_iter().for_each(|shard| self.spread_over_zones(shard));
+        }
+    }
+
+    fn spread_over_zones(&mut self, shard: &Shard) {
+        let fits = |node| shard.fits_on(node, &self.layout, Reason::Spread);
+        if !self.has_step_for(shard.id)
+            && let Some(servers) = self.layout.spread_over_zones(&shard.placement.servers, &fits)
+        {
+            self.is_mending = true;
+            self.begin_on(shard, servers, Reason::Spread);
+        }
     }
 
     fn mend_each(&mut self, mut shards: Vec<&Shard>) {
@@ -176,7 +237,7 @@ impl<'a> Planner<'a> {
         shards.sort_by_cached_key(|shard| shard.placement.servers.iter().filter(is_up).count());
         for shard in shards {
             let (layout, now) = (&self.layout, &shard.placement);
-            let must_go = |node| layout.presence(node).is_leaving || shard.broken.contains(&node);
+            let must_go = |node| shard.must_leave(node, layout);
             let is_whole = now.servers.len() >= COPIES
                 && now.replicas.len() == shard.replicas_wanted.unwrap_or(now.servers.len())
                 && !now.nodes().into_iter().any(must_go);
@@ -188,8 +249,7 @@ impl<'a> Planner<'a> {
                 self.is_mending = true;
                 return;
             }
-            let is_unfit = |node| must_go(node) || !shard.fits_on(node, layout, Reason::Repair);
-            let to = layout.mend(now, shard.replicas_wanted, &is_unfit);
+            let to = shard.mended(layout);
             if to != *now || shard.has_strayed {
                 self.is_mending = true;
                 self.begin(shard, to, Reason::Repair);
@@ -207,10 +267,12 @@ impl<'a> Planner<'a> {
         shards.retain(|it| it.placement.nodes().into_iter().all(|node| self.layout.is_open(node)));
         let least = self.layout.least_crowding(COPIES);
         for &shard in &shards {
-            let servers = &shard.placement.servers;
+            let (layout, servers) = (&self.layout, &shard.placement.servers);
+            let may_take =
+                |node| layout.is_open(node) && shard.fits_on(node, layout, Reason::Spread);
             if self.has_budget(shard)
-                && least.is_some_and(|least| least < self.layout.crowding(servers))
-                && let Some(servers) = self.layout.spread_group(servers)
+                && least.is_some_and(|least| least < layout.crowding(servers))
+                && let Some(servers) = layout.spread_group(servers, may_take)
             {
                 self.begin_on(shard, servers, Reason::Spread);
             }
@@ -277,7 +339,8 @@ impl<'a> Planner<'a> {
 
     fn begin_on(&mut self, shard: &Shard, servers: Vec<NodeId>, reason: Reason) {
         let (now, wanted) = (&shard.placement, shard.replicas_wanted);
-        self.begin(shard, self.layout.with_replicas(servers, now, wanted, &|_| false), reason);
+        let is_unfit = |node| !shard.fits_on(node, &self.layout, reason);
+        self.begin(shard, self.layout.with_replicas(servers, now, wanted, &is_unfit), reason);
     }
 
     /// A move whose nodes are busy waits its turn, and does not settle for a worse place.
@@ -316,6 +379,11 @@ impl<'a> Planner<'a> {
     }
 }
 
+/// Whether there are any, and all are so.
+fn are_all(nodes: &[NodeId], is_so: impl Fn(NodeId) -> bool) -> bool {
+    !nodes.is_empty() && nodes.iter().copied().all(is_so)
+}
+
 /// The nodes whose burdens a split is changing. Nothing is decided by those until they are known.
 pub(super) fn nodes_in_flux(shards: &[Shard]) -> BTreeSet<NodeId> {
     let changing = shards.iter().filter(|it| (it.is_splitting || it.is_unmeasured) && !it.is_down);
@@ -330,18 +398,25 @@ pub(super) fn meta_members(
     may_improve: bool,
 ) -> Option<Vec<NodeId>> {
     let must_go = |node| layout.presence(node).is_leaving || dead.contains(&node);
-    let mended = layout.mend_group(now, &must_go);
+    let fits = |node| now.contains(&node) || layout.fits(node, 0, Priority::Coordination);
+    let kept = layout.members_to_keep(now, &must_go, &fits);
+    let mended = layout.mend_group(now, &|it| (must_go(it) && !kept.contains(&it)) || !fits(it));
     if mended != now {
         return Some(mended);
+    } else if let Some(spread) = layout.spread_over_zones(now, &fits) {
+        return Some(spread);
     }
+    let spread = || layout.spread_group(now, |node| layout.is_open(node) && fits(node));
     let is_sound = now.iter().all(|&node| layout.is_open(node));
     // It makes way for an instance, since it has no clients that would have to reconnect.
     let make_way = || {
         let mut contested = now.iter().filter(|&&node| layout.is_contested(node));
-        contested.find_map(|&member| layout.vacate(now, &[member], |_| true))
+        contested.find_map(|&member| layout.vacate(now, &[member], fits))
     };
-    (may_improve && is_sound).then(|| layout.spread_group(now).or_else(make_way))?
+    (may_improve && is_sound).then(|| spread().or_else(make_way))?
 }
 
+#[cfg(test)]
+mod properties;
 #[cfg(test)]
 pub(super) mod tests;

@@ -113,9 +113,7 @@ impl Tally {
         self.gauges.retain(|shard, _| map.shards.contains_key(shard));
         for (shard, reports) in self.census.reports() {
             let Some(record) = map.shards.get(&shard) else { continue };
-            let load = ShardLoad::of_all(
-                reports.values().filter_map(|it| Some(it.playing.as_ref()?.load)),
-            );
+            let load = ShardLoad::of_all(reports.values().copied());
             let (bulk, children) = (Bulk::of(load), record.lineage.children.len());
             let segment = map.chains.get(&shard).map(|chain| chain.live().number);
             let (earlier, is_sweeping) = (self.gauges.get(&shard), load.is_sweeping);

@@ -90,6 +90,8 @@ pub(crate) struct Playing {
     pub backup_delay_seconds: u64,
     /// It is zero until format 8, as an earlier build needs.
     pub held_seconds: u64,
+    /// Those that this replica has proposed. It is `None` until format 9, as an earlier build needs.
+    pub own_writes_per_second: Option<u64>,
 }
 
 impl Node {
@@ -138,14 +140,15 @@ impl Report {
 
 fn report(hosted: Hosted, has_disk_failed: bool) -> Report {
     let outage = hosted.readiness().outage();
-    let Hosted { log, quota, replica, load, stall } = hosted;
+    let Hosted { log, quota, replica, load, own_writes_per_second, stall } = hosted;
     let state = replica.iter().flatten().next().map(|it| it.status().borrow().state());
     let has_no_store = replica.is_err() || state == Some(ReplicaState::NeedsRoom);
     let (status, has_disk_failed) = (log.status(), has_disk_failed || has_no_store);
     let stuck = replica.as_ref().ok().and_then(|replica| replica.as_ref()?.stuck_entry());
     let awaits_audit = replica.iter().flatten().any(Replica::awaits_audit);
-    let playing =
-        replica.and_then(|replica| replica.as_ref().map(|it| playing(it, load)).transpose());
+    let playing = replica.and_then(|replica| {
+        replica.as_ref().map(|it| playing(it, load, own_writes_per_second)).transpose()
+    });
     let problem = match status.awaiting.or(playing.as_ref().err().cloned()).or(stall) {
         // The operator must hear of it, whatever else is awaited.
         Some(other) if awaits_audit && other != Status::AWAITS_AUDIT => {
@@ -165,7 +168,11 @@ fn report(hosted: Hosted, has_disk_failed: bool) -> Report {
     }
 }
 
-fn playing(replica: &Replica, load: ShardLoad) -> Result<Playing, String> {
+fn playing(
+    replica: &Replica,
+    load: ShardLoad,
+    own_writes_per_second: Option<u64>,
+) -> Result<Playing, String> {
     let applied = replica.status().borrow().served_view().map_err(|why| why.message)?.position();
     let off = replica.switches().into_iter().filter(|(_, on)| !on);
     Ok(Playing {
@@ -177,5 +184,6 @@ fn playing(replica: &Replica, load: ShardLoad) -> Result<Playing, String> {
         lag_seconds: replica.lag().as_secs(),
         backup_delay_seconds: replica.service::<Backup>().map_or(0, |it| it.delay().as_secs()),
         held_seconds: replica.layer::<Transactions>().map_or(0, |it| it.longest_hold().as_secs()),
+        own_writes_per_second,
     })
 }

@@ -42,8 +42,7 @@ impl Node {
             // A child shard must take an entry first.
             shards.retain(|&shard| !(is_down(shard) && is_child(shard)));
             shards.sort_by_cached_key(|&shard| {
-                let loads = heard(shard).filter_map(|it| Some(it.playing.as_ref()?.load));
-                let weight = Bulk::of(ShardLoad::of_all(loads)).weight();
+                let weight = Bulk::of(ShardLoad::of_all(heard(shard).copied())).weight();
                 let is_full = heard(shard).any(|it| it.refused.is_some());
                 let datasets = datasets.get(&shard).copied().unwrap_or(0);
                 (is_down(shard), is_full, weight.0 / DATASET_WEIGHT + datasets)

@@ -43,6 +43,13 @@ pub(crate) struct Presence {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Crowding([usize; 2]);
 
+impl Crowding {
+    /// It is zero if the group outlives the loss of any one zone.
+    pub fn of_zones(self) -> usize {
+        self.0[0]
+    }
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct Layout {
     nodes: BTreeMap<NodeId, Spot>,
@@ -53,6 +60,8 @@ struct Spot {
     /// Numbers for its zone and its rack.
     domains: [usize; 2],
     presence: Presence,
+    /// It is down, and is expected back.
+    is_awaited: bool,
     /// It keeps what it has, and is given nothing more.
     is_closed: bool,
     /// How many groups should have it to themselves. It is given more only if no other node will do.
@@ -74,7 +83,8 @@ impl Layout {
         };
         let spots = nodes.into_iter().map(|(node, Location { zone, rack }, presence)| {
             let domains = [number((zone, None)), number((zone, Some(rack)))];
-            (node, Spot { domains, presence, ..Spot::default() })
+            let is_awaited = presence.is_down && !presence.is_leaving;
+            (node, Spot { domains, presence, is_awaited, ..Spot::default() })
         });
         Self { nodes: spots.collect() }
     }
@@ -96,6 +106,16 @@ impl Layout {
     /// Whether a node may be given work.
     pub fn is_open(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|it| it.presence == Presence::default() && !it.is_closed)
+    }
+
+    /// Whether a node is down, and is expected to be open again.
+    pub fn is_awaited(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|it| it.is_awaited && !it.is_closed)
+    }
+
+    /// Unless told so, it awaits the nodes that are down and not leaving.
+    pub fn await_only(&mut self, is_awaited: impl Fn(NodeId) -> bool) {
+        self.nodes.iter_mut().for_each(|(&node, spot)| spot.is_awaited = is_awaited(node));
     }
 
     pub fn close(&mut self, node: NodeId) {
@@ -144,8 +164,11 @@ impl Layout {
 
     /// Whether a node's disk can take so much more.
     pub fn fits(&self, node: NodeId, bytes: u64, priority: Priority) -> bool {
-        let headroom = self.nodes.get(&node).and_then(|spot| spot.headroom);
-        headroom.is_none_or(|it| it.fits(bytes, priority))
+        self.headroom(node).is_none_or(|it| it.fits(bytes, priority))
+    }
+
+    pub fn headroom(&self, node: NodeId) -> Option<Headroom> {
+        self.nodes.get(&node)?.headroom
     }
 
     pub fn take_headroom(&mut self, node: NodeId, bytes: u64) {
@@ -241,6 +264,17 @@ impl Layout {
     pub fn least_crowding(&self, size: usize) -> Option<Crowding> {
         let best = self.fill(Vec::new(), size, |node| self.is_open(node));
         (best.len() == size).then(|| self.crowding(&best))
+    }
+
+    /// Whether some group of so many `eligible` nodes would outlive the loss of any one zone.
+    pub fn can_outlive_any_zone(&self, size: usize, eligible: impl Fn(NodeId) -> bool) -> bool {
+        let (mut by_zone, mut members) = (BTreeMap::<_, usize>::new(), 0);
+        self.nodes.iter().filter(|&(&node, _)| eligible(node)).any(|(_, spot)| {
+            let held = by_zone.entry(spot.domains[0]).or_default();
+            *held += 1;
+            members += usize::from(excess(*held, size) == 0);
+            members >= size
+        })
     }
 
     /// Whether `node` can join `group` and leave everyone's peers within bounds.

@@ -5,9 +5,11 @@ use stratum_types::NodeId;
 use super::{COPIES, Layout, Placement, union, without};
 
 impl Layout {
-    /// A new shard. It takes nodes that are down or leaving only if it would be short without.
+    /// A new shard. It takes nodes that are down or leaving only if it would be short without, or
+    /// would depend on one zone.
     pub fn place(&self, is_drained: impl Fn(NodeId) -> bool) -> Placement {
         let servers = self.fill(Vec::new(), COPIES, |node| self.is_open(node));
+        let servers = self.spread_onto_awaited(servers);
         let servers = self.fill(servers, COPIES, |node| !is_drained(node));
         Placement { replicas: servers.clone(), servers }
     }
@@ -33,13 +35,21 @@ impl Layout {
         self.fill(mended, group.len(), |node| group.contains(&node))
     }
 
-    /// The group with one member changed, if that leaves it less crowded.
-    pub fn spread_group(&self, group: &[NodeId]) -> Option<Vec<NodeId>> {
+    /// The group with an `eligible` node in place of one member, if that leaves it less crowded. Of
+    /// members that would do as well, one that is down goes, or else the first.
+    pub fn spread_group(
+        &self,
+        group: &[NodeId],
+        eligible: impl Fn(NodeId) -> bool,
+    ) -> Option<Vec<NodeId>> {
         let swap = |&member: &NodeId| {
             let rest = without(group, &[member]);
-            self.fill(rest, group.len(), |node| node == member || self.is_open(node))
+            (member, self.fill(rest, group.len(), |node| node == member || eligible(node)))
         };
-        let best = group.iter().map(swap).min_by_key(|swapped| self.crowding(swapped))?;
+        let cost = |(member, swapped): &(_, Vec<_>)| {
+            (self.crowding(swapped), !self.presence(*member).is_down)
+        };
+        let (_, best) = group.iter().map(swap).min_by_key(cost)?;
         (self.crowding(&best) < self.crowding(group)).then_some(best)
     }
 

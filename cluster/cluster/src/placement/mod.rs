@@ -5,6 +5,7 @@
 //! layout   the nodes, their failure domains and their burdens; picks the best node for a group
 //! mend     where one shard should be, given who is leaving and how many copies it should have
 //! balance  which replicas to move from heavy nodes to light ones
+//! zones    keeps a group from depending on one zone, while some nodes are away and once they are back
 //! leaders  which shard another of its nodes should lead
 //! ```
 
@@ -15,6 +16,7 @@ mod leaders;
 mod mend;
 #[cfg(test)]
 pub(crate) mod tests;
+mod zones;
 
 use serde::{Deserialize, Serialize};
 use stratum_types::NodeId;

@@ -7,13 +7,14 @@ use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_layers::split::Split;
 use stratum_services::reclaim::Reclaim;
-use stratum_stack::{Claim, Load, Replica};
+use stratum_stack::{Claim, Feature, Load, Replica};
 use stratum_store::COMPACTION_BYTES_MAX;
 use stratum_types::LogId;
 
 use super::busyness::Busyness;
 use super::hot_reads::Heat;
 use crate::Node;
+use crate::fleet::Report;
 
 const TICK: Duration = Duration::from_secs(1);
 
@@ -28,14 +29,25 @@ pub struct ShardLoad {
 }
 
 impl ShardLoad {
-    /// The load of a shard, from that of each replica.
-    pub fn of_all(replicas: impl Iterator<Item = Self>) -> Self {
-        replicas.fold(Self::default(), |all, one| Self {
-            bytes: all.bytes.max(one.bytes),
-            reads_per_second: all.reads_per_second + one.reads_per_second,
-            writes_per_second: all.writes_per_second.max(one.writes_per_second),
-            is_sweeping: all.is_sweeping || one.is_sweeping,
-        })
+    /// The load of a shard, from the reports of its nodes.
+    ///
+    /// A replica that catches up applies more than clients send. So writes count where they are
+    /// proposed, and before format 9 by the median replica.
+    pub(crate) fn of_all<'a>(reports: impl Iterator<Item = &'a Report>) -> Self {
+        let replicas = Vec::from_iter(reports.filter_map(|it| it.playing.as_ref()));
+        let loads = || replicas.iter().map(|it| it.load);
+        let proposed: Option<u64> = replicas.iter().map(|it| it.own_writes_per_second).sum();
+        let median = || {
+            let mut applied = Vec::from_iter(loads().map(|it| it.writes_per_second));
+            applied.sort();
+            applied[(applied.len() - 1) / 2]
+        };
+        Self {
+            bytes: loads().map(|it| it.bytes).fold(0, Ord::max),
+            reads_per_second: loads().map(|it| it.reads_per_second).sum(),
+            writes_per_second: proposed.unwrap_or_else(median),
+            is_sweeping: loads().any(|it| it.is_sweeping),
+        }
     }
 }
 
@@ -48,17 +60,19 @@ struct Meter {
 }
 
 impl Meter {
-    fn read(&mut self, replica: &Replica, now: Instant) -> ShardLoad {
+    /// With the writes a second that the replica has proposed itself.
+    fn read(&mut self, replica: &Replica, now: Instant) -> (ShardLoad, u64) {
         let before = std::mem::replace(&mut self.counts, replica.load());
         let seconds = (now - std::mem::replace(&mut self.read_at, now)).max(TICK).as_secs_f64();
         let rate = |now: u64, before| (now.saturating_sub(before) as f64 / seconds) as u64;
-        ShardLoad {
+        let load = ShardLoad {
             bytes: self.counts.bytes,
             reads_per_second: rate(self.counts.reads, before.reads),
             writes_per_second: rate(self.counts.writes, before.writes),
             is_sweeping: replica.layer::<Split>().is_some_and(|split| split.is_sweeping())
                 || replica.service::<Reclaim>().is_some_and(|reclaim| reclaim.is_at_work()),
-        }
+        };
+        (load, rate(self.counts.own_writes, before.own_writes))
     }
 }
 
@@ -80,13 +94,16 @@ impl Node {
                     _sweep: None,
                 };
                 let meter = meters.entry(shard).or_insert_with(first);
-                let load = meter.read(&replica, now);
+                let (load, own_writes) = meter.read(&replica, now);
+                let own_writes = self.format().has(Feature::LoadByProposers).then_some(own_writes);
                 // As much as one compaction writes is counted for every store.
                 let unswept = (load.bytes / 2).saturating_sub(COMPACTION_BYTES_MAX);
                 meter._sweep = load.is_sweeping.then(|| self.disk_budget().claim(unswept));
                 // Nobody who waits for a change to what is hosted cares about this one.
                 self.hosted().send_if_modified(|hosted| {
-                    hosted.entry(shard).and_modify(|hosted| hosted.load = load);
+                    hosted.entry(shard).and_modify(|hosted| {
+                        (hosted.load, hosted.own_writes_per_second) = (load, own_writes);
+                    });
                     false
                 });
                 if replica.members().leader == self.id() {

@@ -44,6 +44,7 @@ pub(crate) struct Hosted {
     pub replica: Result<Option<Replica>, String>,
     /// As of the last second.
     pub load: ShardLoad,
+    pub own_writes_per_second: Option<u64>,
     /// Why the [watchdog] holds that it has stopped making progress, if it does.
     pub stall: Option<String>,
 }
@@ -206,7 +207,14 @@ impl Node {
         ));
         let show = |replica| {
             let (log, quota) = (log.clone(), quota.clone());
-            let hosted = Hosted { log, quota, replica, load: ShardLoad::default(), stall: None };
+            let hosted = Hosted {
+                log,
+                quota,
+                replica,
+                load: ShardLoad::default(),
+                own_writes_per_second: None,
+                stall: None,
+            };
             self.hosted().send_modify(|all| _ = all.insert(shard, hosted));
         };
         show(Ok(None));

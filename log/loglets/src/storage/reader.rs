@@ -116,7 +116,8 @@ impl Load {
     /// As [`run`](Self::run), but a failure changes nothing.
     pub async fn try_run(self, shared: &Shared) -> Vec<Loaded> {
         shared.host.mark("storage.read_from_disk");
-        shared.host.unblock(move || self.fetch()).await
+        let slot = shared.load_slots.clone().acquire_owned().await;
+        shared.host.unblock_read(move || (self.fetch(), drop(slot)).0).await
     }
 
     fn fetch(self) -> Vec<Loaded> {

@@ -2,15 +2,20 @@
 
 use std::io;
 use std::mem::take;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use stratum_host::{Counter, Gauge, Histogram, Host, is_out_of_room};
 use stratum_types::{DataOwner, DiskId};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 
 use super::recovery::Recovered;
 use super::state::State;
 use super::{Failed, Settings};
+
+/// How many loads run at once: one for each core, within these. Each takes a thread and a buffer.
+const LOADS_MIN: usize = 4;
+const LOADS_MAX: usize = 16;
 
 pub struct Shared {
     pub host: Host,
@@ -26,6 +31,7 @@ pub struct Shared {
     pub damage: watch::Sender<u64>,
     pub failure: watch::Sender<Option<Failed>>,
     pub metrics: Metrics,
+    pub load_slots: Arc<Semaphore>,
     /// Has a receiver for each change to the files that is under way.
     changing: watch::Sender<()>,
 }
@@ -49,6 +55,7 @@ impl Shared {
             file_bytes: all.gauge("storage_file_bytes", "Size of the log files in use"),
         };
         Self {
+            load_slots: Arc::new(Semaphore::new(host.cores().clamp(LOADS_MIN, LOADS_MAX))),
             host,
             settings,
             owner: recovered.owner,

@@ -336,7 +336,8 @@ impl Transfer<'_> {
             while in_flight.len() < CHUNKS_IN_FLIGHT_MAX
                 && let Some(next) = unasked.peek()
                 && let reservation = host.catch_up_budget().try_reserve(next.length as usize)
-                && let Some(chunk) = unasked.next_if(|_| reservation.is_some() || in_flight.is_empty())
+                && let Some(chunk) =
+                    unasked.next_if(|_| reservation.is_some() || in_flight.is_empty())
             {
                 in_flight.push_back(async move {
                     self.ask(&chunk).await.map(|bytes| (chunk.file, bytes, reservation))

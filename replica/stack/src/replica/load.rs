@@ -15,20 +15,24 @@ pub struct Load {
     pub reads: u64,
     /// Commands applied, which is all of the shard's.
     pub writes: u64,
+    /// Those of them that this replica proposed. Unlike the rest, they are never a backlog.
+    pub own_writes: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct Counts {
     pub reads: AtomicU64,
     pub writes: AtomicU64,
+    pub own_writes: AtomicU64,
     pub bytes_played: AtomicU64,
 }
 
 impl Replica {
     /// Cheap.
     pub fn load(&self) -> Load {
-        let Counts { reads, writes, .. } = &self.shared.counts;
+        let Counts { reads, writes, own_writes, .. } = &self.shared.counts;
+        let [reads, writes, own_writes] = [reads, writes, own_writes].map(|it| it.load(Relaxed));
         let bytes = self.shared.store.size();
-        Load { bytes, reads: reads.load(Relaxed), writes: writes.load(Relaxed) }
+        Load { bytes, reads, writes, own_writes }
     }
 }

@@ -12,8 +12,7 @@ use stratum_host::Host;
 use super::created::Created;
 use super::key_list::KeyList;
 use super::pins::{Pin, Serial};
-use super::pool::{BufferPool, Tally};
-use super::table::Table;
+use super::pool::{BufferPool, PooledTable, Tally};
 use crate::{Change, Direction, Key};
 
 /// What a changed key costs besides its bytes, until it has been drained.
@@ -54,19 +53,20 @@ impl Buffer {
         Self { after, len: 0, bytes: 0, keys }
     }
 
-    /// Makes a write, as [`Table::write`] does. It is only for a buffer's latest copy.
-    pub fn write(&mut self, table: &Table, pin: &Pin, changes: &[Change]) -> usize {
+    /// Makes a write, as [`Table::write`](super::table::Table::write) does. It is only for a buffer's latest copy.
+    pub fn write(&mut self, table: &PooledTable, pin: &Pin, changes: &[Change]) -> usize {
         let (mut changed, mut created) = (Vec::new(), Vec::new());
-        let added_bytes = table.write(pin, changes, |change @ (key, value), before| {
-            self.bytes += cost(change);
-            match before.filter(|before| before.since > self.after) {
-                Some(own) => self.bytes = self.bytes.saturating_sub(cost(own.row.change())),
-                None => changed.push(key),
-            }
-            if value.is_some() && !before.is_some_and(|before| before.row.has_value()) {
-                created.push(key);
-            }
-        });
+        let added_bytes =
+            table.write(pin, changes, table.pool.stores(), |change @ (key, value), before| {
+                self.bytes += cost(change);
+                match before.filter(|before| before.since > self.after) {
+                    Some(own) => self.bytes = self.bytes.saturating_sub(cost(own.row.change())),
+                    None => changed.push(key),
+                }
+                if value.is_some() && !before.is_some_and(|before| before.row.has_value()) {
+                    created.push(key);
+                }
+            });
         self.len += changed.len();
         self.keys.bytes.set(self.bytes);
         self.keys.add_changed(&changed);

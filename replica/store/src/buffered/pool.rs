@@ -87,6 +87,10 @@ impl BufferPool {
         self.0.row_bytes.load(Relaxed) + self.0.index_bytes.load(Relaxed)
     }
 
+    pub fn stores(&self) -> usize {
+        self.0.stores.load(Relaxed)
+    }
+
     pub(super) fn join(&self) -> Share {
         self.0.stores.fetch_add(1, Relaxed);
         Share { pool: self.clone(), buffered: Tally::within(&self.0.buffered_bytes) }
@@ -123,7 +127,7 @@ impl BufferPool {
     }
 
     fn share_of(&self, bytes_max: usize, used: usize) -> usize {
-        if used < bytes_max { bytes_max } else { bytes_max / self.0.stores.load(Relaxed).max(1) }
+        if used < bytes_max { bytes_max } else { bytes_max / self.stores().max(1) }
     }
 
     /// Evicts rows of any store while the pool is too full. Each row is as likely to be looked at.

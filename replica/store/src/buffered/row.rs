@@ -22,6 +22,8 @@ const ABSENT: u32 = u32::MAX;
 const SHORT_BYTES_MAX: usize = 4 << 10;
 /// Spare rooms beyond this are not kept after a small write, and after a large one.
 const SPARE_BYTES: (usize, usize) = (512 << 10, 4 << 20);
+/// For all of a node's stores.
+const NODE_SPARE_BYTES_MAX: usize = 16 << 20;
 /// The allocator adds nearly this much to a request, to align it, before it picks a size.
 const ALIGNMENT_BYTES: usize = 8;
 /// Most keys end within so many bytes of their row.
@@ -108,10 +110,15 @@ impl Room {
 
 /// The rooms of rows that were just replaced or evicted. To write the next rows there asks nothing
 /// of the allocator.
-#[derive(Default)]
 pub(super) struct SpareRooms {
     by_size: Vec<(usize, Vec<Row>)>,
-    last_written_bytes: usize,
+    bytes_max: usize,
+}
+
+impl Default for SpareRooms {
+    fn default() -> Self {
+        Self { by_size: Vec::new(), bytes_max: SPARE_BYTES.0 }
+    }
 }
 
 impl SpareRooms {
@@ -123,16 +130,17 @@ impl SpareRooms {
         }
     }
 
-    pub fn note_write(&mut self, bytes: usize) {
-        self.last_written_bytes = bytes;
+    /// The node has so many `stores`, each with rooms of its own.
+    pub fn note_write(&mut self, bytes: usize, stores: usize) {
+        let share = NODE_SPARE_BYTES_MAX / stores.max(1);
+        self.bytes_max = (4 * bytes).clamp(SPARE_BYTES.0, SPARE_BYTES.1).min(share);
         self.trim();
     }
 
     /// If there are too many, it frees half of each size, so that sizes no longer written die out.
     pub fn trim(&mut self) {
-        let bytes_max = (4 * self.last_written_bytes).clamp(SPARE_BYTES.0, SPARE_BYTES.1);
         let bytes = |(size, rows): &(usize, Vec<Row>)| size * rows.len();
-        while self.by_size.iter().map(bytes).sum::<usize>() > bytes_max {
+        while self.by_size.iter().map(bytes).sum::<usize>() > self.bytes_max {
             for (_, rows) in &mut self.by_size {
                 rows.truncate(rows.len() / 2);
                 rows.shrink_to_fit();

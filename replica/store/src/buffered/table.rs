@@ -156,6 +156,7 @@ impl Table {
         &self,
         pin: &Pin,
         changes: &[Change<'a>],
+        stores: usize,
         mut note: impl FnMut(Change<'a>, Option<&Version>),
     ) -> usize {
         let (mut spare, mut none) = (self.rooms.try_lock(), SpareRooms::default());
@@ -182,7 +183,7 @@ impl Table {
                 }
             }
         }
-        rooms.note_write(bytes);
+        rooms.note_write(bytes, stores);
         self.count_in(changes.len(), bytes);
         // Not settled until the next write, so that readers just behind still find them all.
         self.pins.lock().add_unsettled(replaced);

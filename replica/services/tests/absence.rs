@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stratum_host::sim::Sim;
+use stratum_host::{CatchUpBudget, Host};
 use stratum_services::snapshot::Snapshot;
 use stratum_services::trim::{Settings, Trim};
 use stratum_stack::testing::TestShard;
@@ -70,6 +71,22 @@ fn a_replica_that_was_away_for_minutes_needs_no_snapshot() {
         assert_eq!((sim.marked("snapshot.installed"), sim.marked("stack.read_ahead")), (0, 1));
         assert!(entries_kept(&shard) < 20, "{}", entries_kept(&shard));
     });
+}
+
+#[test]
+fn a_node_whose_budget_is_spent_still_catches_up_by_the_log_or_by_a_snapshot() {
+    for (absence_max, snapshots) in [(None, 0), (Some(20 * SECOND), 1)] {
+        without_n5(absence_max, async |sim, mut shard| {
+            write_for(sim, &shard, 100, 100_000).await;
+            shard.restart(5).await;
+            let hosts = Vec::from_iter((1..=5).map(|node| shard.peers(node).host().clone()));
+            let spend = |it: &Host| it.catch_up_budget().try_reserve(CatchUpBudget::BYTES);
+            let _all = Vec::from_iter(hosts.iter().map(|it| spend(it).expect("none is in use")));
+            write_for(sim, &shard, 30, 100).await;
+            shard.assert_same_contents(1, 5).await;
+            assert_eq!(sim.marked("snapshot.installed"), snapshots);
+        });
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod health;
 mod hedging;
 mod introductions;
+mod large_replies;
 mod loopback;
 mod messages;
 mod node;

@@ -286,3 +286,44 @@ fn a_repair_takes_a_dedicated_node_only_if_there_is_no_other() {
         assert_eq!(plan(&layout, &shards, &[])[0].to, on([2, 3, 4, 5, newcomer]));
     }
 }
+
+/// Zone 0 is n3, n6 and n9.
+fn without_zone(is_leaving: impl Fn(u32) -> bool) -> Layout {
+    let presence = |n| Presence { is_down: n % 3 == 0, is_leaving: is_leaving(n) };
+    layout(9, |n| (n % 3, 0), presence)
+}
+
+#[test]
+fn in_an_outage_the_meta_store_takes_only_new_members_that_crowd_no_zone() {
+    let (mut layout, dead) = (without_zone(|_| false), BTreeSet::from_iter(ids([3, 6, 9])));
+    let members = meta_members(&layout, &ids([1, 2, 3, 4, 6]), &dead, false).unwrap();
+    assert_eq!(members, ids([1, 2, 4, 5, 6]));
+    assert_eq!(meta_members(&layout, &members, &dead, false), None);
+
+    layout.await_only(|_| false);
+    let members = meta_members(&layout, &members, &dead, false).unwrap();
+    assert_eq!(most_in_one(&members, |n| n % 3), 3);
+    let members = meta_members(&losing(9, |_| false), &members, &[].into(), false).unwrap();
+    assert_eq!(most_in_one(&members, |n| n % 3), 2);
+}
+
+#[test]
+fn a_repair_waits_for_a_zone_and_is_turned_back_if_it_did_not() {
+    let (from, mut shards) = (on(1..=5), shards([on(1..=5)]));
+    let moving = |to| Some(Move { id: 0, from: from.clone(), to, reason: Reason::Repair });
+    shards[0].moving = moving(on([1, 2, 4, 5, 6]));
+    assert_eq!(plan(&without_zone(|n| n == 3), &shards, &[6]), []);
+    let Step { to, .. } = plan(&without_zone(|n| n % 3 == 0), &shards, &[6]).remove(0);
+    assert_eq!(to, on([1, 2, 4, 5, 7]));
+
+    shards[0].moving = moving(to);
+    assert_eq!(plan(&losing(9, |n| n == 3), &shards, &[])[0].to, on([1, 2, 4, 5, 6]));
+}
+
+#[test]
+fn a_new_shard_counts_on_a_zone_that_is_awaited() {
+    let in_zone = |layout: Layout| {
+        layout.place(|_| false).servers.iter().filter(|node| node.0 % 3 == 0).count()
+    };
+    assert_eq!([in_zone(without_zone(|_| false)), in_zone(without_zone(|n| n % 3 == 0))], [1, 0]);
+}

@@ -1,18 +1,27 @@
 //! One budget of memory for all of a node's catching up, and for what it sends to peers that do.
 //!
-//! Whoever finds no room goes on with one small step at a time, and does not wait for others. So
-//! a shard that is stuck with its reservation slows the rest a little, and nothing can deadlock.
+//! Those that are far behind take turns at it. Any other that finds no room goes on with one small
+//! step at a time, and so do all if no turn comes. So a shard that is stuck with its reservation only
+//! slows the rest, and nothing can deadlock.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+
+use crate::{Host, Instant};
 
 /// More is reserved only while several shards catch up, or one is far behind.
 const BUSY_BYTES: usize = 8 << 20;
+/// Nobody waits for a turn once none has come for this long.
+const PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct CatchUpBudget {
     free: Arc<Semaphore>,
     busy: Notify,
+    last_turn: Mutex<Instant>,
 }
 
 /// Bytes of the budget, until it is dropped.
@@ -20,7 +29,8 @@ pub struct Reservation(OwnedSemaphorePermit);
 
 impl Default for CatchUpBudget {
     fn default() -> Self {
-        Self { free: Arc::new(Semaphore::new(Self::BYTES)), busy: Notify::new() }
+        let free = Arc::new(Semaphore::new(Self::BYTES));
+        Self { free, busy: Notify::new(), last_turn: Mutex::default() }
     }
 }
 
@@ -38,6 +48,25 @@ impl CatchUpBudget {
     pub async fn reserve(&self, bytes: usize) -> Reservation {
         let permit = self.free.clone().acquire_many_owned(permits(bytes)).await;
         self.granted(permit.expect("the semaphore is never closed"))
+    }
+
+    /// Waits in line for as long as the line moves.
+    pub async fn reserve_in_turn(&self, host: &Host, bytes: usize) -> Option<Reservation> {
+        let mut reserving = pin!(self.reserve(bytes));
+        loop {
+            let last_turn = *self.last_turn.lock();
+            tokio::select! {
+                biased;
+                reservation = &mut reserving => {
+                    *self.last_turn.lock() = host.now();
+                    return Some(reservation);
+                }
+                () = host.sleep_until(last_turn + PATIENCE) => {}
+            }
+            if *self.last_turn.lock() == last_turn {
+                return None;
+            }
+        }
     }
 
     /// Waits until much has been reserved at once, since this last returned. It is for one waiter.

@@ -8,6 +8,9 @@
 //! The allocator gives pages back on whichever thread frees one, and that and the faults stop a loop
 //! for milliseconds. So a large node keeps its free memory for minutes, and has a [`Reserve`], for as
 //! long as all that fits in what its stores may take.
+//!
+//! A node with [many stores](StoreMemory::are_many) has many threads, which would keep freed pages resident
+//! by taking them. So once it is larger than its stores' budget, it gives each page back as it is freed.
 
 use std::ffi::c_long;
 use std::time::Duration;
@@ -49,6 +52,7 @@ struct Keeper {
     /// Only while the node is large. It has the time of the next purge.
     large: Option<(Reserve, Instant)>,
     eager_until: Option<Instant>,
+    is_frugal: bool,
 }
 
 /// The most memory that the node has lately had just after a purge.
@@ -59,8 +63,8 @@ struct Needed {
 
 pub(super) async fn keep_purging(host: Host, budget: Budget, stores: StoreMemory) {
     let usual_delay = allocator::mi_option_get(allocator::PURGE_DELAY);
-    let (needed, large, eager_until) = Default::default();
-    let mut keeper = Keeper { needed, usual_delay, stores, large, eager_until };
+    let (needed, large, eager_until, is_frugal) = Default::default();
+    let mut keeper = Keeper { needed, usual_delay, stores, large, eager_until, is_frugal };
     let mut collapse_due = host.now();
     loop {
         let pause = if keeper.large.is_some() { LARGE_LOOK_PAUSE } else { LOOK_PAUSE };
@@ -73,8 +77,14 @@ pub(super) async fn keep_purging(host: Host, budget: Budget, stores: StoreMemory
         };
         let charging = host.timeout_at(host.next_tick(pause), until_charged);
         let (is_charged, bytes) = (charging.await.is_ok(), private_bytes().unwrap_or(usize::MAX));
-        let has_huge_pages = huge_pages::use_if_worthwhile(bytes, &keeper.stores);
-        if has_huge_pages && keeper.large.is_some() && host.now() >= collapse_due {
+        let has_many_stores = keeper.stores.are_many();
+        huge_pages::use_if_worthwhile(bytes, has_many_stores);
+        let is_frugal = has_many_stores && (keeper.is_frugal || bytes > keeper.stores.bytes());
+        if std::mem::replace(&mut keeper.is_frugal, is_frugal) != is_frugal {
+            keeper.set_delay();
+            drop(host.unblock(purge));
+        }
+        if !has_many_stores && keeper.large.is_some() && host.now() >= collapse_due {
             collapse_due = host.now() + COLLAPSE_PERIOD;
             drop(host.unblock(huge_pages::collapse_small_pages));
         }
@@ -121,11 +131,13 @@ impl Keeper {
         let (store_bytes, sixteenths) =
             (self.stores.bytes(), if self.large.is_some() { 18 } else { 17 });
         store_bytes >= LARGE_STORE_BYTES_MIN
+            && !self.is_frugal
             && (LARGE_BYTES..store_bytes / 16 * sixteenths).contains(&bytes)
     }
 
     fn set_delay(&self) {
         let delay = match (&self.large, self.eager_until) {
+            _ if self.is_frugal => 0,
             (Some(_), _) => LARGE_DELAY_MS,
             (None, Some(_)) => self.usual_delay.min(EAGER_DELAY_MS),
             (None, None) => self.usual_delay,

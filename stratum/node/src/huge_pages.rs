@@ -9,15 +9,7 @@ use std::time::Duration;
 
 use rustix::thread::disable_transparent_huge_pages;
 
-use super::store_memory::StoreMemory;
-
 const SMALL_BYTES_MAX: usize = 48 << 20;
-/// Each busy store keeps a thread or two, and each thread has pages of its own that it hardly uses.
-/// Huge pages make all of those resident. See `journal/bugs/overload/returning-nodes-swelled.md`.
-const WASTE_BYTES_A_STORE: usize = 8 << 20;
-/// So much may be wasted, or this fraction of the stores' budget.
-const WASTE_BYTES_MIN: usize = 128 << 20;
-const WASTE_SHARE: usize = 8;
 pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// A mapping with less in small pages is left alone. That includes every thread's stack.
 const COLLAPSED_KIB_MIN: usize = 16 << 10;
@@ -30,13 +22,9 @@ pub fn forgo() {
     let _ = disable_transparent_huge_pages(true);
 }
 
-/// Takes the node's [size](private_bytes). Returns whether fresh memory comes in huge pages from now on.
-pub(super) fn use_if_worthwhile(bytes: usize, stores: &StoreMemory) -> bool {
-    let waste_max = WASTE_BYTES_MIN.max(stores.bytes() / WASTE_SHARE);
-    let is_worthwhile =
-        bytes > SMALL_BYTES_MAX && stores.rows.stores() * WASTE_BYTES_A_STORE <= waste_max;
-    let _ = disable_transparent_huge_pages(!is_worthwhile);
-    is_worthwhile
+/// Takes the node's [size](private_bytes).
+pub(super) fn use_if_worthwhile(bytes: usize, has_many_stores: bool) {
+    let _ = disable_transparent_huge_pages(bytes <= SMALL_BYTES_MAX || has_many_stores);
 }
 
 /// Moves into huge pages what the node took before it had them, and what RocksDB has from the C library,

@@ -28,6 +28,11 @@ const OVERHEAD_BYTES: usize = 128 * MIB;
 const BUFFER_BYTES_MAX: usize = 256 * MIB;
 /// A node's write buffers are smaller than they might be, by up to this fraction.
 const BUFFER_SPREAD: usize = 8;
+/// Each busy store keeps a thread or two, and each thread has pages of the allocator that it hardly uses.
+const THREAD_PAGES_BYTES_A_STORE: usize = 8 * MIB;
+/// A node can afford so much of those, or this fraction of the budget.
+const THREAD_PAGES_BYTES_MIN: usize = 128 * MIB;
+const THREAD_PAGES_SHARE: usize = 8;
 
 #[derive(Clone)]
 pub(super) struct StoreMemory {
@@ -63,6 +68,12 @@ impl StoreMemory {
     /// The part of the budget that the stores are assured of, or have grown into.
     pub fn bytes(&self) -> usize {
         self.assured_bytes.max(self.rows.bytes() + self.engine.cache_bytes() + self.overhead_bytes)
+    }
+
+    /// Whether the unused parts of their threads' pages must be kept from becoming resident.
+    pub fn are_many(&self) -> bool {
+        let affordable = THREAD_PAGES_BYTES_MIN.max(self.bytes() / THREAD_PAGES_SHARE);
+        self.rows.stores() * THREAD_PAGES_BYTES_A_STORE > affordable
     }
 
     pub async fn follow_machine(self, host: Host) {

@@ -1,6 +1,6 @@
 //! Reads the log ahead of a player that is far behind, so that apply waits for no disk and no peer.
 //!
-//! That takes room in the node's [budget](CatchUpBudget). A player that finds none makes small reads.
+//! That takes room in the node's [budget](CatchUpBudget). A player that gets none makes small reads.
 
 use stratum_host::{CatchUpBudget, Reservation, Task};
 use stratum_types::{Entries, Mark, Position};
@@ -15,8 +15,17 @@ const READ_AHEAD_BYTES_MAX: usize = 4 << 20;
 /// A read ahead that brings less is near the end of the log.
 const READ_AHEAD_BYTES_MIN: usize = 512 << 10;
 const READS_AHEAD_MAX: usize = 2;
+/// A follower with more to play waits for its turn. If all played at once, in small reads, each would
+/// take a thread and write small files.
+const FAR_BEHIND_BYTES: u64 = 2 << 20;
 
 type Read = (Entries, Reservation);
+
+struct Backlog {
+    from: Position,
+    /// If its entries are like the last ones.
+    bytes: u64,
+}
 
 pub(super) struct ReadAhead {
     replica: Replica,
@@ -54,23 +63,36 @@ impl ReadAhead {
 }
 
 impl Replica {
-    /// Where the log goes on, if a read weighs over `bytes_min`, and so was cut short by its size.
-    fn backlog_after(&self, entries: &Entries, bytes_min: usize) -> Option<Position> {
-        let next = entries.start.position + entries.payloads.len() as u64;
-        (weight_of(entries) > bytes_min && self.shared.log.committed() > next).then_some(next)
+    /// What follows a read that weighs over `bytes_min`, and so was cut short by its size.
+    fn backlog_after(&self, entries: &Entries, bytes_min: usize) -> Option<Backlog> {
+        let (count, weight) = (entries.payloads.len() as u64, weight_of(entries));
+        let from = entries.start.position + count;
+        let end =
+            (weight > bytes_min).then(|| self.shared.log.committed()).filter(|&it| it > from)?;
+        Some(Backlog { from, bytes: (end - from).saturating_mul(weight as u64 / count) })
     }
 
     /// It leaves the end of the log, and any trouble, to the player's own reads.
-    async fn read_on(self, from: Position, reads: mpsc::Sender<Read>) {
-        let (budget, mut next) = (self.shared.peers.host().catch_up_budget(), Some(from));
-        while let Some(from) = next
+    async fn read_on(self, backlog: Backlog, reads: mpsc::Sender<Read>) {
+        let mut next = Some(backlog);
+        while let Some(Backlog { from, bytes }) = next
             && let Ok(place) = reads.reserve().await
-            && let Some(mut reservation) = budget.try_reserve(READ_AHEAD_BYTES_MAX)
+            && let Some(mut reservation) = self.room_for_read(bytes).await
             && let Ok(entries) = self.shared.log.read_marked(from, READ_AHEAD_BYTES_MAX).await
         {
             next = self.backlog_after(&entries, READ_AHEAD_BYTES_MIN);
             reservation.shrink_to(weight_of(&entries));
             place.send((entries, reservation));
+        }
+    }
+
+    /// Clients wait for a leader, so it never waits for other shards.
+    async fn room_for_read(&self, backlog_bytes: u64) -> Option<Reservation> {
+        let host = self.shared.peers.host();
+        if backlog_bytes > FAR_BEHIND_BYTES && self.members().leader != self.node() {
+            host.catch_up_budget().reserve_in_turn(host, READ_AHEAD_BYTES_MAX).await
+        } else {
+            host.catch_up_budget().try_reserve(READ_AHEAD_BYTES_MAX)
         }
     }
 }

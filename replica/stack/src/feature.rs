@@ -189,6 +189,8 @@ features! {
         LossesAwaitSettings,
         /// A shard's state says when its replicas are next to be compared.
         AuditsAreScheduled,
+        /// A replica reports the writes that it has proposed, and a shard's load is their sum.
+        LoadByProposers,
     }
 }
 

@@ -152,6 +152,21 @@ impl Sim {
         world.network.delays.insert(route, extra);
     }
 
+    /// Puts two machines a `round_trip` apart, as a [`delay`](Self::delay) of half of it each way.
+    pub fn set_distance(&self, one: &str, other: &str, round_trip: Duration) {
+        self.delay(one, other, round_trip / 2);
+        self.delay(other, one, round_trip / 2);
+    }
+
+    /// Lets two machines send each other only so much, each way. Their connections share it evenly, and
+    /// each then buffers megabytes, as a real one does.
+    pub fn set_bandwidth(&self, one: &str, other: &str, bits_per_second: u64) {
+        let mut world = self.world.lock();
+        for route in [world.route(one, other), world.route(other, one)] {
+            world.network.bottlenecks.insert(route, network::Bottleneck::new(bits_per_second));
+        }
+    }
+
     /// Delays each write, and so all behind it, by up to `longest` more with this probability.
     pub fn set_delay_spikes(&self, probability: f64, longest: Duration) {
         self.world.lock().network.spikes = (probability, longest);

@@ -59,6 +59,30 @@ fn a_peer_that_does_not_read_blocks_the_writer() {
 }
 
 #[test]
+fn a_narrow_link_delays_what_follows_a_large_write_and_lets_other_connections_pass() {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let (from, to) = (sim.machine("a").boot(), sim.machine("b").boot());
+        sim.set_bandwidth("a", "b", 16_000_000);
+        sim.set_distance("a", "b", ms(100));
+        let mut listener = to.network().listen("b:1").await.unwrap();
+        let mut connect = async || {
+            let dialled = from.network().connect("b:1").await.unwrap();
+            (dialled, listener.accept().await.unwrap().0.await.unwrap().0)
+        };
+        let ((mut a, mut b), (mut other_a, mut other_b)) = (connect().await, connect().await);
+
+        let began = sim.elapsed();
+        a.write_all(&vec![0; 2_000_000]).await.and(other_a.write_u8(1).await).unwrap();
+        assert_eq!(sim.elapsed(), began, "the buffers take it all");
+        other_b.read_u8().await.unwrap();
+        assert!((ms(50)..ms(60)).contains(&(sim.elapsed() - began)));
+        b.read_exact(&mut vec![0; 2_000_000]).await.unwrap();
+        assert!((ms(1050)..ms(1060)).contains(&(sim.elapsed() - began)));
+    });
+}
+
+#[test]
 fn a_cut_holds_one_direction_until_it_heals() {
     connected(async |sim, mut a, mut b| {
         sim.cut("a", "b");

@@ -14,6 +14,11 @@ use crate::sim::world::{Crash, MachineId, World};
 /// The longest that a sender waits to send again what a cut held back.
 const RETRANSMIT_MAX: Duration = Duration::from_millis(200);
 
+/// The most that can be written and not yet read: both kernels' buffers together.
+const WINDOW_BYTES: usize = 256 << 10;
+/// Linux grows the buffers of a connection that waits for its link to about this.
+const NARROW_WINDOW_BYTES: usize = 4 << 20;
+
 /// From, and to.
 pub(in crate::sim) type Route = (MachineId, MachineId);
 
@@ -34,6 +39,8 @@ impl SocketId {
 pub(in crate::sim) struct Fabric {
     pub latency: Range<Duration>,
     pub delays: BTreeMap<Route, Duration>,
+    /// Other routes have no limit.
+    pub bottlenecks: BTreeMap<Route, Bottleneck>,
     /// The probability of a spike, and the longest.
     pub spikes: (f64, Duration),
     pub losing_large_packets: BTreeSet<MachineId>,
@@ -47,12 +54,33 @@ pub(in crate::sim) struct Fabric {
     pub(super) last_handshake: Duration,
 }
 
+/// Carries one packet at a time. Connections take turns at it.
+pub(in crate::sim) struct Bottleneck {
+    bits_per_second: u64,
+    busy_until: Duration,
+}
+
+impl Bottleneck {
+    pub fn new(bits_per_second: u64) -> Self {
+        Self { bits_per_second, busy_until: Duration::ZERO }
+    }
+
+    /// Gives the time at which the last of these bytes has passed.
+    fn carry(&mut self, bytes: usize, now: Duration) -> Duration {
+        let nanos = 8 * bytes as u64 * 1_000_000_000 / self.bits_per_second;
+        self.busy_until = self.busy_until.max(now) + Duration::from_nanos(nanos);
+        self.busy_until
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Socket {
     pub machine: MachineId,
     state: State,
     /// What is on its way here, and the earliest that each may arrive.
     inbound: VecDeque<(Duration, Packet)>,
+    /// Whether the first of those has had its turn at the bottleneck.
+    is_first_carried: bool,
     pub received: VecDeque<u8>,
     /// Bytes on their way or received. The peer may send no more than a window of them.
     pub unread: usize,
@@ -82,6 +110,7 @@ impl Default for Fabric {
         Self {
             latency: Duration::from_micros(50)..Duration::from_micros(250),
             delays: BTreeMap::new(),
+            bottlenecks: BTreeMap::new(),
             spikes: (0.0, Duration::ZERO),
             losing_large_packets: BTreeSet::new(),
             missing_large_packets: BTreeSet::new(),
@@ -125,6 +154,29 @@ impl Fabric {
         (self.sockets[&id.peer()].machine, self.sockets[&id].machine)
     }
 
+    /// How many more bytes may be sent to this socket.
+    pub(super) fn room_at(&self, id: SocketId) -> usize {
+        let is_narrow = self.bottlenecks.contains_key(&self.route_to(id));
+        let window = if is_narrow { NARROW_WINDOW_BYTES } else { WINDOW_BYTES };
+        window.saturating_sub(self.sockets[&id].unread)
+    }
+
+    /// The next packet for a socket, if it has arrived and has passed any bottleneck.
+    fn take_arrived(&mut self, id: SocketId, now: Duration) -> Option<Packet> {
+        let route = self.route_to(id);
+        let socket = self.sockets.get_mut(&id)?;
+        if let Some((arrival, Packet::Data(bytes))) = socket.inbound.front_mut()
+            && *arrival <= now
+            && let Some(bottleneck) = self.bottlenecks.get_mut(&route)
+            && !std::mem::replace(&mut socket.is_first_carried, true)
+        {
+            *arrival = bottleneck.carry(bytes.len(), now);
+        }
+        let (_, packet) = socket.inbound.pop_front_if(|(arrival, _)| *arrival <= now)?;
+        socket.is_first_carried = false;
+        Some(packet)
+    }
+
     pub(super) fn loses_large_packets(&self, from: SocketId) -> bool {
         let (receiver, sender) = self.route_to(from);
         self.losing_large_packets.contains(&sender)
@@ -163,9 +215,9 @@ impl World {
         {
             return;
         }
-        let (now, socket) = (self.now, self.network.socket(id));
         let mut unwanted = false;
-        while let Some((_, packet)) = socket.inbound.pop_front_if(|(arrival, _)| *arrival <= now) {
+        while let Some(packet) = self.network.take_arrived(id, self.now) {
+            let socket = self.network.socket(id);
             match (packet, socket.state) {
                 (Packet::Data(bytes), State::Open) => socket.received.extend(&bytes),
                 (Packet::Data(_), State::Closed) => unwanted = true,
@@ -178,7 +230,7 @@ impl World {
             }
             wake(&mut socket.reader);
         }
-        if let Some((arrival, _)) = socket.inbound.front() {
+        if let Some((arrival, _)) = self.network.socket(id).inbound.front() {
             self.timers.set(*arrival, Event::Deliver(id));
         }
         if unwanted {

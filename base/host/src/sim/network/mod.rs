@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 
-pub(super) use self::fabric::{Fabric, Route, SocketId};
+pub(super) use self::fabric::{Bottleneck, Fabric, Route, SocketId};
 use self::stream::Stream;
 use super::clock::Sleep;
 use super::process::Process;

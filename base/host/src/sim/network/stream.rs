@@ -12,8 +12,6 @@ use crate::network::SILENCE_MAX;
 use crate::sim::clock::Sleep;
 use crate::sim::process::Process;
 
-/// The most that can be written and not yet read: both kernels' buffers together.
-const WINDOW_BYTES: usize = 256 << 10;
 /// A larger write arrives in parts, and a loss of power can cut it short.
 const PACKET_BYTES_MAX: usize = 16 << 10;
 const SMALL_PACKET_BYTES_MAX: usize = 1400;
@@ -88,9 +86,8 @@ impl AsyncWrite for Stream {
         if !world.is_alive(self.process.id) || world.network.socket(self.socket).reset {
             return Poll::Ready(Err(ErrorKind::BrokenPipe.into()));
         }
-        let unread = &mut world.network.socket(self.socket.peer()).unread;
-        let count = bytes.len().min(WINDOW_BYTES - *unread);
-        *unread += count;
+        let count = bytes.len().min(world.network.room_at(self.socket.peer()));
+        world.network.socket(self.socket.peer()).unread += count;
         if count == 0 && !bytes.is_empty() {
             world.network.socket(self.socket).writer = Some(context.waker().clone());
             return Poll::Pending;

@@ -17,6 +17,7 @@ pub mod archive;
 mod check;
 pub mod etcd_gateway;
 pub mod gateway;
+pub mod gateway_stream;
 pub mod global_index;
 pub mod growth;
 pub mod histories;

@@ -4,8 +4,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use stratum_models::{
-    archive, check, etcd_gateway, gateway, global_index, growth, histories, lease, lifetimes,
-    lives, log, losses, points, read_rounds, transactions,
+    archive, check, etcd_gateway, gateway, gateway_stream, global_index, growth, histories, lease,
+    lifetimes, lives, log, losses, points, read_rounds, transactions,
 };
 
 /// Searches a protocol model for a run that breaks a promise.
@@ -95,6 +95,13 @@ enum Command {
         #[arg(long)]
         weaken: Option<gateway::Weakening>,
     },
+    /// A gateway's beats, renewals and parting.
+    GatewayStream {
+        #[command(flatten)]
+        bounds: gateway_stream::Bounds,
+        #[arg(long)]
+        weaken: Option<gateway_stream::Weakening>,
+    },
     /// Reads at the leaseholder.
     Lease {
         #[command(flatten)]
@@ -135,6 +142,9 @@ fn main() -> ExitCode {
         }
         Command::Gateway { bounds, weaken } => {
             check(gateway::Gateway { bounds, weakening: weaken })
+        }
+        Command::GatewayStream { bounds, weaken } => {
+            check(gateway_stream::GatewayStream { bounds, weakening: weaken })
         }
         Command::ReadRounds { bounds, weaken } => {
             check(read_rounds::ReadRounds { bounds, weakening: weaken })

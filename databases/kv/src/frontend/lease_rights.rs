@@ -95,6 +95,7 @@ pub(super) struct Unowned {
 
 impl Question for Unowned {
     type Answer = Vec<LeaseId>;
+    const IS_CONTROL: bool = true;
 
     async fn answer(self, local: &Local) -> Result<Vec<LeaseId>, Status> {
         let Self { caller, ids } = self;
@@ -116,6 +117,7 @@ pub(super) struct Unwritable {
 
 impl Question for Unwritable {
     type Answer = Vec<LeaseId>;
+    const IS_CONTROL: bool = true;
 
     async fn answer(self, local: &Local) -> Result<Vec<LeaseId>, Status> {
         let Self { caller, ids, prefixes, spans } = self;

@@ -192,6 +192,7 @@ pub(super) struct Renewed {
 
 impl Question for Renew {
     type Answer = Renewed;
+    const IS_CONTROL: bool = true;
 
     async fn answer(self, local: &Local) -> Result<Renewed, Status> {
         let (Self(leases), pinned) = (self, &local.pinned);

@@ -22,6 +22,8 @@ pub(super) trait Question: Wire + Sync {
     const PATIENCE: Duration = PATIENCE.saturating_add(Duration::from_millis(300));
     /// Whether an answer may be dropped for want of memory.
     const IS_READ: bool = true;
+    /// Whether a renewal waits for it. It and its answer are small, and pass all others and the news.
+    const IS_CONTROL: bool = false;
 
     fn answer(self, local: &Local) -> impl Future<Output = Result<Self::Answer, Status>> + Send;
 }
@@ -36,13 +38,14 @@ pub(super) type Outcome<T> = Result<T, (i32, String)>;
 
 pub(super) struct Answering {
     pub is_read: bool,
+    pub is_control: bool,
     pub encoded: BoxFuture<'static, Vec<u8>>,
 }
 
 impl Answering {
     pub fn new<Q: Question>(question: Q, local: Local) -> Self {
         let answering = async move { encode_outcome(question.answer(&local).await) };
-        Self { is_read: Q::IS_READ, encoded: answering.boxed() }
+        Self { is_read: Q::IS_READ, is_control: Q::IS_CONTROL, encoded: answering.boxed() }
     }
 }
 

@@ -13,7 +13,8 @@ pub(super) mod up {
     pub const UNSUBSCRIBE: u8 = 1;
 }
 
-/// From a replica. A batch has its news first, and those reach the revisions of its answers.
+/// From a replica. A batch has its news first, and those reach the revisions of its answers. Control has
+/// only answers.
 pub(super) mod down {
     /// An event of some topic that the gateway subscribes to, as protobuf.
     pub const EVENT: u8 = 0;

@@ -64,6 +64,7 @@ pub(super) struct TokenAge {
 
 impl Question for TokenAge {
     type Answer = Duration;
+    const IS_CONTROL: bool = true;
 
     async fn answer(self, local: &Local) -> Result<Duration, Status> {
         Ok(time_of(local).age_of(self.issued, self.now))

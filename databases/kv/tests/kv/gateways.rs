@@ -24,10 +24,10 @@ use crate::{
 const MOMENT: Duration = Duration::from_millis(50);
 const GATEWAY: u32 = 4;
 
-type Responses = Streaming<pb::WatchResponse>;
+pub type Responses = Streaming<pb::WatchResponse>;
 
 /// The gateway first takes the replica on node 3, and then that on node 2, which the rig calls.
-fn simulate(test: impl AsyncFnOnce(&Rig, &Arc<Frontend>)) {
+pub fn simulate(test: impl AsyncFnOnce(&Rig, &Arc<Frontend>)) {
     simulate_by(Route::ByGateway, Format::NEWEST, async |rig| {
         let _third: (_, Task) = open_frontend(&rig.shard, Route::ByGateway, 3, None);
         let (peers, hosts) = (rig.shard.boot(GATEWAY).await, vec![NodeId(3), NodeId(2)]);
@@ -38,17 +38,17 @@ fn simulate(test: impl AsyncFnOnce(&Rig, &Arc<Frontend>)) {
     });
 }
 
-async fn member(gateway: &Frontend) -> u64 {
+pub async fn member(gateway: &Frontend) -> u64 {
     gateway.status(pb::Empty {}).await.unwrap().header.unwrap().member_id
 }
 
-fn prefix(prefix: &'static str) -> pb::WatchCreate {
+pub fn prefix(prefix: &'static str) -> pb::WatchCreate {
     let (key, range_end) = (format!("{prefix}/").into(), format!("{prefix}0").into());
     pb::WatchCreate { key, range_end, ..Default::default() }
 }
 
 /// It has caught up, and takes further requests.
-async fn watch(
+pub async fn watch(
     gateway: &Arc<Frontend>,
     create: pb::WatchCreate,
 ) -> (Responses, mpsc::UnboundedSender<Request>) {
@@ -63,7 +63,7 @@ async fn watch(
     (responses, ask)
 }
 
-async fn events(responses: &mut Responses, count: usize) -> Vec<pb::Event> {
+pub async fn events(responses: &mut Responses, count: usize) -> Vec<pb::Event> {
     let mut events = Vec::new();
     while events.len() < count {
         let response = next(responses).await;

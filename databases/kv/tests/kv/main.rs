@@ -8,6 +8,7 @@ mod imports;
 mod large_deletions;
 mod leases;
 mod limits;
+mod links;
 mod listings;
 mod locks;
 mod probes;

@@ -22,7 +22,8 @@ pub(super) mod up {
     pub const RENEW: u8 = 1;
     /// The connection has ended, or nobody waits for the answer to the question.
     pub const LEAVE: u8 = 2;
-    /// So many bytes of [`METERED_OUTPUT`](super::down::METERED_OUTPUT) have been passed on.
+    /// So many bytes of [`METERED_OUTPUT`](super::down::METERED_OUTPUT) have been passed on, or else
+    /// [nobody reads it](super::NO_READER).
     pub const CREDIT: u8 = 3;
     /// A [`Payer`](super::Payer) and a [`Question`](super::Question).
     pub const ASK: u8 = 4;
@@ -30,13 +31,16 @@ pub(super) mod up {
     pub const TELL: u8 = 5;
 }
 
+/// As credit, it says that a client has left calls behind which must still take effect.
+pub(super) const NO_READER: usize = usize::MAX;
+
 /// From a replica. A batch has every notice and dismissal up to the zxids of its output.
 pub(super) mod down {
     /// Bytes for the client: its replies in order, and what its restored watches have missed.
     pub const OUTPUT: u8 = 0;
     /// The same, and more comes only against [credit](super::up::CREDIT).
     pub const METERED_OUTPUT: u8 = 1;
-    /// The replica has the renewal of a ping.
+    /// The renewal of a ping has counted, or would be made up for. It is usually control.
     pub const PONG: u8 = 2;
     /// The connection must end, for this [reason](crate::frontend::hangup::Hangup).
     pub const HANG_UP: u8 = 3;
@@ -119,6 +123,7 @@ pub(super) enum Remark {
 pub(super) struct Call<'a> {
     /// Whether it waits for a barrier, in order with the others that do.
     pub is_queued: bool,
+    /// Only a gateway of 0.8.0 sets it. A beat could pass such a renewal.
     pub renews: bool,
     /// How many of the connection's writes come before it.
     pub writes_before: u64,
@@ -182,19 +187,31 @@ impl<'a> Caller<'a> {
 pub(super) struct Renewal<'a> {
     pub session: SessionId,
     pub client: &'a str,
-    pub wants_pong: bool,
+    pub pong: Option<Pong>,
+}
+
+/// Which a ping wants.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Pong {
+    /// The first since a move, when the expiry leader may not know where the session is.
+    First,
+    Later,
 }
 
 impl<'a> Renewal<'a> {
     pub fn put(&self, batch: &mut Vec<u8>, channel: u64) {
-        let fields = (self.session.0, self.wants_pong, self.client);
+        let (wants_pong, is_first) = (self.pong.is_some(), self.pong == Some(Pong::First));
+        let fields = (self.session.0, wants_pong, self.client, is_first);
         put_record(batch, up::RENEW, channel, |batch| fields.encode(batch));
     }
 
+    /// A gateway of 0.8.0 leaves out the last field, and its replica ignores that.
     pub fn decode(body: &'a [u8]) -> Result<Self, Garbled> {
         let mut input = Input(body);
-        let (session, wants_pong) = input.read()?;
-        Ok(Self { session: SessionId(session), wants_pong, client: name(&mut input)? })
+        let (session, wants_pong): (_, bool) = input.read()?;
+        let (client, is_first) = (name(&mut input)?, input.read().unwrap_or(false));
+        let pong = wants_pong.then_some(if is_first { Pong::First } else { Pong::Later });
+        Ok(Self { session: SessionId(session), client, pong })
     }
 }
 

@@ -10,6 +10,7 @@ mod gateways;
 mod herds;
 mod histories;
 mod lasting_watches;
+mod links;
 mod ordering;
 mod reaping;
 mod recorded_watches;

@@ -29,6 +29,7 @@ use self::deadlines::Deadlines;
 use self::expiry_leader::PendingReports;
 use self::report::Renewals;
 use self::reporters::Reporters;
+pub use self::reporters::UNREPORTED_TIME_MAX;
 use crate::time::Time;
 
 const TERM: &[u8] = b"term";

@@ -6,8 +6,10 @@ use std::time::Duration;
 use stratum_host::Instant;
 use stratum_types::{Incarnation, NodeId};
 
-/// A replica reports at least every three quarters of a second, however slow the log is.
-const SILENCE_MAX: Duration = Duration::from_secs(1);
+/// A replica reports at least every three quarters of a second, however slow the log is. One that is silent
+/// for this long is lost, and the watches that it last reported are renewed. That makes up for the renewals
+/// that it took meanwhile.
+pub const UNREPORTED_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// When each last reported, in which incarnation it began to, and the latest that it has shown.
 #[derive(Default)]
@@ -22,7 +24,7 @@ impl Reporters {
     /// Those that have fallen silent or restarted. Each is named once.
     pub fn take_lost(&mut self, now: Instant) -> Vec<NodeId> {
         let lost = self.0.extract_if(.., |_, (heard, [first, latest])| {
-            now - *heard > SILENCE_MAX || first != latest
+            now - *heard > UNREPORTED_TIME_MAX || first != latest
         });
         lost.map(|(node, _)| node).collect()
     }

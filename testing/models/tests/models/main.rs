@@ -36,6 +36,7 @@ macro_rules! cases {
 mod archive;
 mod etcd_gateway;
 mod gateway;
+mod gateway_stream;
 mod global_index;
 mod growth;
 mod histories;

@@ -16,22 +16,24 @@ use stratum_host::{Connection, Host, Instant};
 use stratum_net::Message;
 use stratum_stack::{Database, Handle, Readiness};
 use stratum_types::LogId;
-use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc;
 
 use super::delay::{Delay, Motive, SAMPLE_INTERVAL, SAMPLE_WAIT_MAX, SLOW};
-use super::offers::{Inquiry, Offer, Rate};
+use super::offers::{Inquiry, IsFit, Offer, Rate};
 use super::own_replica::Echo;
-use super::pipe::{Broken, Header, Pipe, records};
+use super::pipe::{BATCH_BYTES, Broken, Header, Parting, Pipe};
+use super::records::records;
+use super::window::RoundTrip;
 use crate::{PATIENCE, Served};
 
-/// A replica's first byte in a stream.
-const ACCEPTED: u8 = 1;
 /// A gateway beats ten times a second, so it is gone, or paused. In that case it opens a new stream.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
 const FRAMES_PER_TURN_MAX: usize = 64;
 /// Renewals that have not counted for this long are a reason to look for a better replica.
 const UNCONFIRMED_MAX: Duration = Duration::from_millis(1000);
+/// Or so many times as long as they usually take, if that is longer. One that has just missed a report
+/// takes twice as long in any case.
+const UNCONFIRMED_ROUND_TRIPS_MAX: u32 = 4;
 /// A slow replica still works off so much for a gateway that is parting.
 const BACKLOG_FINISHED_MAX: Duration = Duration::from_millis(100);
 const BEATS_KEPT_MAX: usize = 1024;
@@ -55,13 +57,18 @@ pub trait Responder: Send + 'static {
     /// It must take the batch's renewals at once.
     fn take(&mut self, batch: Bytes) -> Result<(), Broken>;
 
-    /// Does what is due, and says whether there is news to send. The task is woken when more is.
-    fn work(&mut self, context: &mut Context) -> Result<bool, Broken>;
+    /// Adds the small answers that may pass all batches. The renewals that it took before `confirmed` have
+    /// counted. It comes at each beat too.
+    fn write_control(&mut self, control: &mut Vec<u8>, confirmed: Instant) -> Result<(), Broken>;
 
-    /// Puts the news in `batch`, which is empty.
+    /// Does what is due, and says whether there is news to send. The task is woken when more is. While
+    /// the link `is_full` no batch can go, so what is left over should wait [by turns](super::ByTurns).
+    fn work(&mut self, context: &mut Context, is_full: bool) -> Result<bool, Broken>;
+
+    /// Puts the news in `batch`, which is empty. It may leave some for later if that gets [`BATCH_BYTES`].
     fn seal(&mut self, batch: &mut Vec<u8>) -> Result<(), Broken>;
 
-    /// Whether all that it has taken has its answer, in a batch that has been sealed.
+    /// Whether each call that the gateway should not repeat has its answer, in a batch that has been sealed.
     fn is_settled(&self) -> bool;
 
     /// The gateway is parting, and sends again whatever gets no answer. So only the calls that it could not
@@ -91,14 +98,17 @@ struct Downlinks<D: Database, U> {
     upstream: Arc<U>,
     rate: Mutex<Rate>,
     delay: Mutex<Delay>,
+    /// What the upstream had confirmed at the last look, and how long that takes.
+    confirmations: Mutex<(Instant, RoundTrip)>,
 }
 
 impl<D: Database> Served<D> {
     /// Serves gateways from this node's `replica`, until it is dropped.
     pub async fn serve_gateways(&self, replica: Handle<D>, upstream: Arc<impl Upstream>) {
         let (host, shard) = (self.host(), replica.replica().shard());
-        let (rate, delay) = Default::default();
-        let all = Arc::new(Downlinks { host: host.clone(), replica, upstream, rate, delay });
+        let (rate, delay, confirmations) = Default::default();
+        let all = Downlinks { host: host.clone(), replica, upstream, rate, delay, confirmations };
+        let all = Arc::new(all);
         let (peers, (arrive, mut arrivals)) =
             (self.peers_for_streams(shard), mpsc::unbounded_channel());
         self.shared.local_streams.lock().insert(shard, arrive.clone());
@@ -108,6 +118,8 @@ impl<D: Database> Served<D> {
             let all = asked.clone();
             asked.host.spawn(async move { responder.reply(&all.offer(inquiry).await) }).detach();
         });
+        let asked = all.clone();
+        let _checks = peers.serve(move |_, IsFit, responder| responder.reply(&asked.is_fit()));
         let _echoes = peers.serve(|_, Echo, responder| responder.reply(&()));
         let open = host.metrics().labelled("database", D::NAME).labelled("shard", shard);
         let open = open.gauge("gateway_streams", "Gateways that this replica serves");
@@ -130,11 +142,30 @@ impl<D: Database> Served<D> {
 }
 
 impl<D: Database, U: Upstream> Downlinks<D, U> {
-    fn is_fit(&self) -> bool {
+    /// How soon gateways must leave, if they can.
+    fn trouble(&self) -> Option<Parting> {
+        let replica = self.replica.replica();
         let is_unfit =
-            |it: &Readiness| it.new_clients.is_err() || it.calls.is_err() || it.reads.is_err();
-        !self.replica.replica().was_found(is_unfit)
-            && self.host.now() - self.upstream.confirmed() < UNCONFIRMED_MAX
+            |it: &Readiness| it.new_clients.is_err() || it.calls.is_err() || it.writes.is_err();
+        if replica.was_found(|it| it.reads.is_err()) {
+            return Some(Parting::AtOnce);
+        }
+        (!self.is_confirming() || replica.was_found(is_unfit)).then_some(Parting::Needed)
+    }
+
+    fn is_fit(&self) -> bool {
+        self.trouble().is_none()
+    }
+
+    fn is_confirming(&self) -> bool {
+        let confirmed = self.upstream.confirmed();
+        let (lag, (last, round_trip)) =
+            (self.host.now() - confirmed, &mut *self.confirmations.lock());
+        if std::mem::replace(last, confirmed) != confirmed && lag < PATIENCE {
+            round_trip.add_sample(lag);
+        }
+        let usual = round_trip.least().unwrap_or_default();
+        lag < UNCONFIRMED_MAX.max(usual * UNCONFIRMED_ROUND_TRIPS_MAX)
     }
 
     async fn pass_barrier(&self) -> Option<()> {
@@ -170,31 +201,27 @@ impl<D: Database, U: Upstream> Downlinks<D, U> {
         Some(Offer { can_resume: self.upstream.can_resume(position), has_room, is_quick })
     }
 
-    async fn serve(self: Arc<Self>, mut stream: Box<dyn Connection>) -> Result<(), Broken> {
+    async fn serve(self: Arc<Self>, stream: Box<dyn Connection>) -> Result<(), Broken> {
         let _guest = self.replica.replica().admit_guest();
-        stream.write_u8(ACCEPTED).await?;
-        let mut pipe = Pipe::new(stream);
-        let opening = self.host.timeout(SILENCE_MAX, poll_fn(|context| pipe.poll_frame(context)));
-        let (_, opening) = opening.await.map_err(|_| Broken)??;
+        let mut pipe = Pipe::accept(&self.host, stream).await?;
+        let opening = self.host.timeout(SILENCE_MAX, poll_fn(|context| pipe.poll_opening(context)));
+        let opening = opening.await.map_err(|_| Broken)??;
         self.pass_barrier().await.ok_or(Broken)?;
-        let mut downlink = Downlink {
-            responder: self.upstream.clone().open(&opening)?,
-            all: &self,
-            pipe,
-            heard: Header::default(),
-            beats: VecDeque::new(),
-            told: Header::default(),
-            owes_header: true,
-            batch: Vec::new(),
-        };
+        let (heard, beats, told, buffer) = Default::default();
+        let (responder, all) = (self.upstream.clone().open(&opening)?, &*self);
+        let mut downlink =
+            Downlink { all, responder, pipe, heard, beats, told, owes_batch: true, buffer };
+        drop(opening);
         loop {
             let beat = downlink.heard.beat;
             match self.host.timeout(SILENCE_MAX, poll_fn(|context| downlink.poll(context))).await {
-                Ok(ended) => return ended,
+                Ok(ended) => break ended?,
                 Err(_) if downlink.heard.beat == beat => return Err(Broken),
                 Err(_) => {}
             }
         }
+        drop(downlink.responder);
+        self.host.timeout(PATIENCE, downlink.pipe.close()).await.unwrap_or(Err(Broken))
     }
 }
 
@@ -206,42 +233,53 @@ struct Downlink<'a, D: Database, U: Upstream> {
     /// Those that are not confirmed yet, each with when the renewals before it had been taken.
     beats: VecDeque<(u64, Instant)>,
     told: Header,
-    owes_header: bool,
-    batch: Vec<u8>,
+    owes_batch: bool,
+    /// It is empty between turns.
+    buffer: Vec<u8>,
 }
 
 impl<D: Database, U: Upstream> Downlink<'_, D, U> {
     /// Ends once a gateway that is parting has had all its answers.
     fn poll(&mut self, context: &mut Context) -> Poll<Result<(), Broken>> {
         self.receive(context)?;
-        // While the gateway takes nothing, no more answers are made.
-        if !self.pipe.poll_flush(context)? {
-            return Poll::Pending;
+        let confirmed = self.all.upstream.confirmed();
+        while let Some((beat, _)) = self.beats.pop_front_if(|(_, taken)| *taken < confirmed) {
+            self.told.beat = beat;
         }
-        if self.responder.work(context)? | std::mem::take(&mut self.owes_header) {
-            // First, since the batch must tell of each end that a renewal came too late for.
-            let confirmed = self.all.upstream.confirmed();
-            while let Some((beat, _)) = self.beats.pop_front_if(|(_, taken)| *taken < confirmed) {
-                self.told.beat = beat;
-            }
-            self.responder.seal(&mut self.batch)?;
-            self.all.rate.lock().add_bytes(self.batch.len());
-            self.pipe.push(self.told, &mut self.batch);
+        self.responder.write_control(&mut self.buffer, confirmed)?;
+        self.pipe.push_control(self.told, &mut self.buffer);
+
+        let is_full = !self.pipe.takes_batch();
+        self.owes_batch |= self.responder.work(context, is_full)?;
+        if self.owes_batch && !is_full {
+            self.responder.seal(&mut self.buffer)?;
+            self.owes_batch = self.buffer.len() >= BATCH_BYTES;
+            self.all.rate.lock().add_bytes(self.buffer.len());
+            self.pipe.push_batch(&mut self.buffer, false);
         }
-        match self.pipe.poll_flush(context)? && self.heard.is_parting && self.responder.is_settled()
-        {
+        let is_flushed = self.pipe.poll_flush(context)?;
+        if self.owes_batch && self.pipe.takes_batch() {
+            context.waker().wake_by_ref();
+        }
+        match is_flushed && self.is_parting() && self.responder.is_settled() {
             true => Poll::Ready(Ok(())),
             false => Poll::Pending,
         }
+    }
+
+    fn is_parting(&self) -> bool {
+        self.heard.parting != Parting::No
     }
 
     fn receive(&mut self, context: &mut Context) -> Result<(), Broken> {
         let mut calls = 0;
         for count in 1..=FRAMES_PER_TURN_MAX {
             let Poll::Ready((header, batch)) = self.pipe.poll_frame(context)? else { break };
-            calls += records(&batch).count();
-            self.all.rate.lock().add_bytes(batch.len());
-            self.responder.take(batch)?;
+            if !batch.is_empty() {
+                calls += records(&batch).count();
+                self.all.rate.lock().add_bytes(batch.len());
+                self.responder.take(batch)?;
+            }
             if std::mem::replace(&mut self.heard, header).beat != header.beat {
                 self.note_beat(header.beat);
             }
@@ -261,15 +299,16 @@ impl<D: Database, U: Upstream> Downlink<'_, D, U> {
         if self.beats.len() < BEATS_KEPT_MAX {
             self.beats.push_back((beat, now));
         }
-        self.told.is_parting = !all.is_fit() || all.rate.lock().should_shed(now);
-        self.owes_header = true;
+        let shedding = || all.rate.lock().should_shed(now).then_some(Parting::Wanted);
+        self.told.parting = all.trouble().or_else(shedding).unwrap_or(Parting::No);
+        self.owes_batch = true;
         let delay = &mut *all.delay.lock();
         let queued = now - self.responder.queued_since().unwrap_or(now);
         let backlog = queued.max(all.replica.replica().write_wait());
         delay.note_queued(queued);
         self.told.delay_millis = delay.median().as_millis().try_into().unwrap_or(u16::MAX);
         // The gateway would not wait for all of a backlog, and the writes then under way would be in doubt.
-        if self.heard.is_parting && delay.median() >= SLOW && backlog >= BACKLOG_FINISHED_MAX {
+        if self.is_parting() && delay.median() >= SLOW && backlog >= BACKLOG_FINISHED_MAX {
             all.host.mark("serving.stream_wound_down");
             self.responder.wind_down();
         }

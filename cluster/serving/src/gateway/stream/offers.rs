@@ -6,7 +6,6 @@
 
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_net::{Message, Peers, Request};
@@ -44,11 +43,24 @@ impl Request for Inquiry {
     type Reply = Option<Offer>;
 }
 
+/// Whether a replica that has no room could serve a gateway all the same. One of 0.8.0 does not say.
+#[derive(Serialize, Deserialize)]
+pub(super) struct IsFit;
+
+impl Message for IsFit {
+    const NAME: &'static str = "serving.stream_is_fit";
+}
+
+impl Request for IsFit {
+    type Reply = bool;
+}
+
 /// The greater is the better.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Offer {
     /// Without that, the gateway must hang up on its clients.
     pub can_resume: bool,
+    /// It is fit, and not busy.
     pub has_room: bool,
     pub is_quick: bool,
 }
@@ -111,28 +123,6 @@ impl<D: Database> Served<D> {
         });
         nodes
     }
-}
-
-/// The first of `nodes` whose offer lacks nothing, or else the best. Each has `wait` to answer.
-pub(super) async fn best_offer(
-    peers: &Peers,
-    nodes: Vec<NodeId>,
-    inquiry: Inquiry,
-    wait: Duration,
-) -> Option<(NodeId, Offer)> {
-    let fallback = Mutex::new(None::<(NodeId, Offer)>);
-    let ask = async |node| {
-        let sent = peers.host().now();
-        let mut offer = peers.call(node, &inquiry, wait).await.ok()??;
-        // An idle replica has no samples, so its barrier and its distance must speak for it.
-        offer.is_quick &=
-            inquiry.motive != Motive::Delay || peers.host().now() - sent < inquiry.delay_bound;
-        let mut fallback = fallback.lock();
-        *fallback = fallback.filter(|(_, known)| *known >= offer).or(Some((node, offer)));
-        (offer == Offer::BEST).then_some((node, offer))
-    };
-    let first = peers.ask_in_turn(nodes, &ask).await;
-    first.or(fallback.into_inner())
 }
 
 #[cfg(test)]

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Bytes;
 use stratum_access::{Account, Charge};
 use stratum_host::Instant;
-use stratum_serving::stream::put_record;
+use stratum_serving::stream::{Lane, StreamNumber, put_record};
 use stratum_types::wire;
 use tokio::sync::oneshot;
 use tonic::Status;
@@ -14,12 +15,11 @@ use tonic::Status;
 use super::Gateway;
 use crate::frontend::questions::{Numbered, Outcome};
 use crate::frontend::records::{Payer, up};
+use crate::frontend::watch::History;
 use crate::frontend::{PATIENCE, is_passing, no_leader, overloaded};
 
 /// After a replica has said that it cannot serve, unless another is found sooner.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// A stream that has so much unsent takes no more. Calls that have given up are not charged for theirs.
-const UNSENT_BYTES_MAX: usize = 256 << 20;
 
 #[derive(Default)]
 pub(super) struct OpenCalls {
@@ -48,6 +48,13 @@ pub(super) struct Exchange<T> {
 impl OpenCalls {
     pub fn is_empty(&self) -> bool {
         self.by_channel.is_empty()
+    }
+
+    /// Gives its channel.
+    fn open(&mut self, call: OpenCall) -> u64 {
+        self.last_channel += 1;
+        self.by_channel.insert(self.last_channel, call);
+        self.last_channel
     }
 
     /// So many bytes are `left` of the answer, with this part.
@@ -94,19 +101,54 @@ impl OpenCalls {
     }
 }
 
-/// Withdraws a question that has no answer when its caller stops waiting.
-struct Withdrawal<'a> {
+/// A question on its way. It is withdrawn if it has no answer when its caller stops waiting.
+struct Asked<'a> {
     gateway: &'a Gateway,
+    account: &'a Account,
     channel: u64,
-    is_answered: bool,
+    /// There is none for control.
+    lane: Option<Lane>,
+    body: Bytes,
+    /// The stream that has taken it, until that has answered or it is taken back.
+    taken_by: Option<StreamNumber>,
 }
 
-impl Drop for Withdrawal<'_> {
+impl Asked<'_> {
+    fn send(&mut self, stream: StreamNumber, kind: u8) {
+        let write = |batch: &mut Vec<u8>| {
+            put_record(batch, kind, self.channel, |it| it.extend_from_slice(&self.body));
+        };
+        let is_taken = self.gateway.uplink.post(|outbox| match self.lane {
+            Some(lane) => outbox.put_call(stream, lane, write),
+            None => outbox.put_control(stream, write),
+        });
+        self.taken_by = is_taken.then_some(stream);
+    }
+
+    /// Says whether a replica may have been sent it.
+    fn withdraw(&mut self) -> bool {
+        let Some(stream) = self.taken_by.take() else { return false };
+        let write = |batch: &mut Vec<u8>| put_record(batch, up::WITHDRAW, self.channel, |_| ());
+        self.gateway.uplink.post(|outbox| {
+            match self.lane {
+                _ if outbox.withdraw(stream, self.channel) > 0 => return false,
+                // It cannot be taken out of that, so its client pays until it has gone.
+                Some(lane @ Lane::SHARED) => {
+                    let charge = self.account.hold(self.body.len());
+                    outbox.put_behind_calls(stream, lane, Some(charge), write)
+                }
+                Some(lane) => outbox.put_behind_calls(stream, lane, None, write),
+                None => outbox.put_control(stream, write),
+            };
+            true
+        })
+    }
+}
+
+impl Drop for Asked<'_> {
     fn drop(&mut self) {
-        if !self.is_answered {
-            self.gateway.calls.lock().by_channel.remove(&self.channel);
-            self.gateway.tell(up::WITHDRAW, self.channel, &());
-        }
+        self.gateway.calls.lock().by_channel.remove(&self.channel);
+        self.withdraw();
     }
 }
 
@@ -150,7 +192,7 @@ impl Gateway {
             question,
         ));
         let (done, mut answer) = oneshot::channel();
-        let mut call = self.open(OpenCall {
+        let channel = self.calls.lock().open(OpenCall {
             began: self.host.now(),
             deadline,
             is_read: Q::IS_READ,
@@ -159,39 +201,40 @@ impl Gateway {
             charge: account.hold(0),
             done,
         });
+        let lane = match Q::KIND {
+            // It subscribes, so it keeps its place among the topics that are given up.
+            History::KIND => Some(Lane::SHARED),
+            _ => (!Q::IS_CONTROL).then(|| Lane::new(account.client_name(), channel)),
+        };
+        let mut asked = Asked { gateway: self, account, channel, lane, body, taken_by: None };
         let mut unanswered = 0;
         let answer = loop {
-            let (stream, mut is_full) = (self.uplink.stream(), false);
-            self.uplink.send(stream, |batch| {
-                is_full = batch.len() > UNSENT_BYTES_MAX;
-                if !is_full {
-                    put_record(batch, Q::KIND, call.channel, |it| it.extend_from_slice(&body));
-                    unanswered += 1;
-                }
-            });
-            if is_full {
-                break Err(overloaded());
-            }
+            let stream = self.uplink.stream();
+            asked.send(stream, Q::KIND);
             tokio::select! {
                 biased;
                 answer = &mut answer => break answer.unwrap_or_else(|_| Err(no_leader())),
                 () = self.uplink.until_stream_after(stream) => self.host.mark("kv.asked_again"),
             }
+            unanswered += u32::from(asked.withdraw());
         };
-        let outcome = answer.and_then(|(encoded, _charge)| {
-            call.is_answered = true;
+        let decoded = answer.and_then(|(encoded, _charge)| {
             let outcome = wire::decode_message::<Outcome<Q::Answer>>(&encoded);
-            let outcome = outcome.map_err(|why| Status::internal(why.to_string()))?;
-            unanswered -= 1;
-            outcome.map_err(|(code, message)| Status::new(code.into(), message))
+            outcome.map_err(|why| Status::internal(why.to_string()))
         });
+        let outcome = match decoded {
+            Ok(outcome) => {
+                asked.taken_by = None;
+                outcome.map_err(|(code, message)| Status::new(code.into(), message))
+            }
+            Err(why) => {
+                let (was_taken, was_sent) = (asked.taken_by.is_some(), asked.withdraw());
+                unanswered += u32::from(was_sent);
+                // Its turn never came.
+                let is_crowded_out = was_taken && !was_sent && !self.is_in_outage.load(Relaxed);
+                Err(if is_crowded_out { overloaded() } else { why })
+            }
+        };
         Exchange { outcome, unanswered }
-    }
-
-    fn open(&self, call: OpenCall) -> Withdrawal<'_> {
-        let calls = &mut *self.calls.lock();
-        calls.last_channel += 1;
-        calls.by_channel.insert(calls.last_channel, call);
-        Withdrawal { gateway: self, channel: calls.last_channel, is_answered: false }
     }
 }

@@ -15,7 +15,9 @@ use parking_lot::Mutex;
 use prost::Message;
 use stratum_host::{Host, Instant};
 use stratum_serving::Served;
-use stratum_serving::stream::{Broken, Downstream, Record, Uplink, put_record, records};
+use stratum_serving::stream::{
+    Broken, Downstream, Lane, Record, TICK, Uplink, put_record, records,
+};
 use stratum_types::{NodeId, wire};
 use tokio::sync::watch;
 
@@ -28,6 +30,8 @@ use crate::{Kv, pb};
 
 /// With no word for so many ticks from a replica that is in touch, this is more than a failover.
 const TICKS_TO_OUTAGE: u32 = 30;
+/// And so many round trips more, which a change of replica takes.
+const ROUND_TRIPS_TO_MOVE: u32 = 12;
 /// A call is tried all the same at a gateway that is cut off, since the cut may be over.
 const WAIT_WHEN_CUT_OFF: Duration = Duration::from_millis(150);
 /// In each tick.
@@ -97,13 +101,6 @@ impl Gateway {
             self.host.sleep(DRAIN_CHECK_INTERVAL).await;
         }
     }
-
-    /// It is lost if there is no stream just now.
-    fn tell(&self, kind: u8, channel: u64, body: &impl serde::Serialize) {
-        self.uplink.send(self.uplink.stream(), |batch| {
-            put_record(batch, kind, channel, |batch| wire::encode_into(body, batch));
-        });
-    }
 }
 
 impl Driver {
@@ -118,8 +115,10 @@ impl Driver {
         let (confirmed, ticks) = &mut *self.unconfirmed.lock();
         let has_news = std::mem::replace(confirmed, uplink.confirmed()) != *confirmed;
         *ticks = if has_news || !has_clients { 0 } else { *ticks + 1 };
-        is_in_outage.store(uplink.is_cut_off() || *ticks >= TICKS_TO_OUTAGE, Relaxed);
-        if uplink.is_cut_off() || (*ticks > 0 && *ticks % TICKS_TO_OUTAGE == 0) {
+        let moving = (uplink.round_trip() * ROUND_TRIPS_TO_MOVE).div_duration_f32(TICK) as u32;
+        let ticks_in_outage = ticks.checked_sub(TICKS_TO_OUTAGE + moving);
+        is_in_outage.store(uplink.is_cut_off() || ticks_in_outage.is_some(), Relaxed);
+        if uplink.is_cut_off() || ticks_in_outage.is_some_and(|it| it % TICKS_TO_OUTAGE == 0) {
             self.gateway.host.mark("kv.gateway_cut_off");
             self.cutting_off.send_replace(());
         }
@@ -184,7 +183,11 @@ impl Downstream for Driver {
         gateway.hub.with(|_, all| {
             let topics = all.take_unwanted(UNSUBSCRIBED_MAX);
             if !topics.is_empty() {
-                gateway.tell(up::UNSUBSCRIBE, 0, &topics);
+                let (uplink, stream) = (&gateway.uplink, gateway.uplink.stream());
+                let write = |batch: &mut Vec<u8>| {
+                    put_record(batch, up::UNSUBSCRIBE, 0, |body| wire::encode_into(&topics, body));
+                };
+                uplink.post(|outbox| outbox.put_behind_calls(stream, Lane::SHARED, None, write));
             }
         });
         has_clients

@@ -12,7 +12,7 @@ use std::time::Duration;
 use stratum_access::{Permit, Right};
 use stratum_frontend::{COPIES, Frame};
 use stratum_host::Instant;
-use stratum_serving::stream::{StreamNumber, Uplink, put_record};
+use stratum_serving::stream::{Lane, StreamNumber, put_record};
 
 use super::watching::bytes_of;
 use super::{Connection, Deferred, ITEM_BYTES, Serve};
@@ -22,7 +22,7 @@ use crate::frontend::hangup::Hangup;
 use crate::frontend::hub::{Posted, Restrictions};
 use crate::frontend::isolation_check::patience;
 use crate::frontend::missed::Missed;
-use crate::frontend::records::{Call, Caller, Renewal, put, up};
+use crate::frontend::records::{Call, Caller, NO_READER, Pong, Renewal, put, up};
 use crate::model::Zxid;
 use crate::protocol::reply::Told;
 use crate::protocol::{Kind, Request, Tagged, WatchRequest};
@@ -48,8 +48,8 @@ pub(in crate::frontend) struct RemoteCalls {
     window: Window,
     bytes: usize,
     writes: u64,
-    /// These count the connection's requests: up to which are on this stream, have been on any, and wait
-    /// for a barrier.
+    /// These count the connection's requests: up to which this stream has taken, earlier ones have sent, and
+    /// wait for a barrier.
     sent_until: u64,
     tried_until: u64,
     queued_until: u64,
@@ -65,9 +65,11 @@ pub(in crate::frontend) struct RemoteCalls {
     missed_bytes: usize,
     /// The oldest notice whose restrictions it waits for. No reply that may show its change is passed on.
     awaited: Option<Box<Posted>>,
-    /// Pings are answered once a replica has their renewal, so none is lost with the gateway.
+    /// Only the replica answers pings, so that no renewal of theirs is lost with the gateway.
     pings_sent: usize,
     pings_unsent: usize,
+    next_pong: Pong,
+    /// Until it has been left to the stream, which then owes it.
     owes_renewal: bool,
     renewed: Option<Instant>,
     heard: Instant,
@@ -118,6 +120,7 @@ impl RemoteCalls {
             awaited: None,
             pings_sent,
             pings_unsent,
+            next_pong: Pong::Later,
             owes_renewal,
             renewed,
             heard,
@@ -202,7 +205,7 @@ impl Serve for Remote {
     }
 
     fn send_calls(this: &mut Connection<Self>) {
-        this.send_up();
+        this.send_up(true);
     }
 
     fn advance(this: &mut Connection<Self>, _: &mut Context) -> Result<bool, Hangup> {
@@ -214,20 +217,23 @@ impl Serve for Remote {
     }
 
     fn leave(this: &mut Connection<Self>) {
-        let (backend, channel) = (&this.frontend.backend, this.calls.channel);
         // A client may leave without waiting for the answer to its close.
-        if this.is_closing {
-            this.send_up();
-        } else {
-            let (session, client) = (this.epoch.session, this.socket.account().client_name());
-            backend.uplink.send(this.calls.stream, |batch| {
-                if this.calls.owes_renewal {
-                    Renewal { session, client, wants_pong: false }.put(batch, channel);
-                }
-                put(batch, up::LEAVE, channel, &());
-            });
-        }
-        backend.close_channel(channel, this.calls.heard + LINGER);
+        this.send_up(this.is_closing);
+        let (backend, account, calls) =
+            (&this.frontend.backend, this.socket.account(), &this.calls);
+        let RemoteCalls { stream, channel, .. } = *calls;
+        backend.close_channel(channel, calls.heard + LINGER);
+        let is_close_sent = this.is_closing && calls.sent_until == this.begun;
+        let lane = Lane::new(account.client_name(), channel);
+        backend.uplink.post(|outbox| {
+            if !is_close_sent {
+                outbox.withdraw(stream, channel);
+                outbox.put_behind_calls(stream, lane, None, |it| put(it, up::LEAVE, channel, &()));
+            } else if !calls.in_flight.is_empty() {
+                let write = |batch: &mut Vec<u8>| put(batch, up::CREDIT, channel, &NO_READER);
+                outbox.put_behind_calls(stream, lane, Some(account.hold(calls.bytes)), write);
+            }
+        });
         this.frontend.hub.detach(this.epoch, &this.mailbox);
     }
 }
@@ -299,44 +305,54 @@ impl Connection<'_, Remote> {
     }
 
     /// What the stream does not take now is sent on the next.
-    fn send_up(&mut self) {
+    fn send_up(&mut self, with_calls: bool) {
         let (calls, answered) = (&mut self.calls, self.answered);
-        calls.inbox.set_awaited(calls.in_flight.len() + calls.pings_sent + calls.pings_unsent > 0);
+        let uplink = &self.frontend.backend.uplink;
+        let is_awaited = calls.in_flight.len() + calls.pings_sent + calls.pings_unsent > 0;
+        // A stream that began just before has not woken it.
+        if calls.inbox.set_awaited(is_awaited) && uplink.stream() != calls.stream {
+            self.mailbox.notices.announce();
+        }
         let first_unsent = calls.sent_until.saturating_sub(answered) as usize;
-        let has_calls = first_unsent < calls.in_flight.len();
+        let has_calls = with_calls && first_unsent < calls.in_flight.len();
         let wants_pong = calls.pings_sent == 0 && calls.pings_unsent > 0;
-        let mut owes_renewal = std::mem::take(&mut calls.owes_renewal);
-        let renews = (owes_renewal && !has_calls) || wants_pong;
         let credit = if self.socket.is_congested() { 0 } else { calls.credit };
-        if !has_calls && !renews && credit == 0 {
+        if !(has_calls || calls.owes_renewal || wants_pong || credit > 0) {
             return;
         }
-        let caller = calls.caller.as_deref().unwrap_or_default();
-        let send = if has_calls || credit > 0 { Uplink::send } else { Uplink::send_soon };
-        let is_sent = send(&self.frontend.backend.uplink, calls.stream, |batch: &mut Vec<u8>| {
-            if credit > 0 {
-                put(batch, up::CREDIT, calls.channel, &credit);
+        let (session, client) = (self.epoch.session, self.socket.account().client_name());
+        let RemoteCalls { stream, channel, next_pong, .. } = *calls;
+        let renewal =
+            |pong| move |batch: &mut Vec<u8>| Renewal { session, client, pong }.put(batch, channel);
+        let lane = Lane::new(client, channel);
+        uplink.post(|outbox| {
+            let is_pinged = wants_pong && outbox.put_ping(stream, renewal(Some(next_pong)));
+            if is_pinged {
+                calls.pings_sent = std::mem::take(&mut calls.pings_unsent);
             }
-            if renews {
-                let (session, client) = (self.epoch.session, self.socket.account().client_name());
-                Renewal { session, client, wants_pong }.put(batch, calls.channel);
+            if std::mem::take(&mut calls.owes_renewal) {
+                let lapses =
+                    calls.heard + Remote::renewal_interval(self.timeout) + patience(self.timeout);
+                outbox.owe(lapses, is_pinged, renewal(None));
             }
+            if credit > 0 && outbox.put_control(stream, |it| put(it, up::CREDIT, channel, &credit))
+            {
+                calls.credit -= credit;
+            }
+            let caller = calls.caller.as_deref().unwrap_or_default();
             for (index, it) in calls.in_flight.iter().enumerate().skip(first_unsent) {
                 let (&InFlight { writes_before, is_queued, .. }, frame) = (it, &*it.frame);
                 let room = (ROOM_MAX / (index + 1)).max(ROOM_MIN);
-                let renews = std::mem::take(&mut owes_renewal);
-                let call = Call { is_queued, renews, writes_before, room, caller, frame };
-                put_record(batch, up::CALL, calls.channel, |batch| call.encode(batch));
+                let call = Call { is_queued, renews: false, writes_before, room, caller, frame };
+                let write = |batch: &mut Vec<u8>| {
+                    put_record(batch, up::CALL, channel, |it| call.encode(it))
+                };
+                if !(has_calls && outbox.put_call(stream, lane, write)) {
+                    break;
+                }
+                calls.sent_until = answered + index as u64 + 1;
             }
         });
-        if is_sent {
-            calls.sent_until = answered + calls.in_flight.len() as u64;
-            calls.tried_until = calls.sent_until;
-            calls.credit -= credit;
-            if wants_pong {
-                calls.pings_sent = std::mem::take(&mut calls.pings_unsent);
-            }
-        }
     }
 
     /// Answers pings. It returns why the replica has hung up, if it has.
@@ -358,6 +374,7 @@ impl Connection<'_, Remote> {
         drop(arrivals);
         if has_pong {
             self.mailbox.check_not_dismissed(self.is_closing)?;
+            self.calls.next_pong = Pong::Later;
             (0..std::mem::take(&mut self.calls.pings_sent)).for_each(|_| self.pong());
         }
         Ok(hangup)
@@ -436,7 +453,11 @@ impl Connection<'_, Remote> {
     /// yet, told half of what they missed, or left a command on its way to the log. Nor can writes before
     /// a close, since the log forgets the numbers of a session that has ended.
     fn change_stream(&mut self, stream: StreamNumber) -> Result<(), Hangup> {
-        let (calls, answered) = (&mut self.calls, self.answered);
+        let (calls, answered, uplink) =
+            (&mut self.calls, self.answered, &self.frontend.backend.uplink);
+        let unsent = uplink.post(|outbox| outbox.withdraw(calls.stream, calls.channel)) as u64;
+        assert!(unsent <= calls.sent_until, "{unsent} of {} calls are unsent", calls.sent_until);
+        calls.tried_until = calls.tried_until.max(calls.sent_until - unsent);
         let tried =
             calls.in_flight.iter().take(calls.tried_until.saturating_sub(answered) as usize);
         let last_write = tried.clone().rposition(|it| it.purpose == Purpose::Write);
@@ -452,13 +473,10 @@ impl Connection<'_, Remote> {
             self.frontend.host().mark("namespace.write_sent_again");
             calls.doubt_until = answered + index as u64 + 1;
         }
-        let is_next = stream == calls.stream + 1;
         (calls.stream, calls.sent_until, calls.output, calls.credit) =
             (stream, answered, vec![], 0);
         calls.pings_unsent += std::mem::take(&mut calls.pings_sent);
-        let confirmed = self.frontend.backend.uplink.confirmed_at_last_move();
-        let is_recent = self.frontend.host().now() - calls.heard < patience(self.timeout);
-        calls.owes_renewal |= calls.heard >= confirmed || (!is_next && is_recent);
+        calls.next_pong = Pong::First;
         Ok(())
     }
 }

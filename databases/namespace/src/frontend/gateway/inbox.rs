@@ -1,7 +1,7 @@
 //! What the replica has sent for one connection.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 use stratum_serving::hub;
@@ -33,13 +33,14 @@ impl Inbox {
         Self { notices, arrivals: Mutex::default(), is_awaited: AtomicBool::new(false) }
     }
 
-    /// Whether the connection has calls or pings under way. It is a hint, of whom a new stream wakes first.
-    pub fn set_awaited(&self, is_awaited: bool) {
-        self.is_awaited.store(is_awaited, Relaxed);
+    /// Whether the connection has calls or pings under way. If so, a new stream wakes it. Set it before
+    /// they are sent. It says whether it has changed.
+    pub fn set_awaited(&self, is_awaited: bool) -> bool {
+        self.is_awaited() != is_awaited && self.is_awaited.swap(is_awaited, SeqCst) != is_awaited
     }
 
     pub(super) fn is_awaited(&self) -> bool {
-        self.is_awaited.load(Relaxed)
+        self.is_awaited.load(SeqCst)
     }
 
     pub(super) fn add(&self, change: impl FnOnce(&mut Arrivals)) {

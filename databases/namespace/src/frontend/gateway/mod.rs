@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 use stratum_access::Account;
 use stratum_host::Instant;
 use stratum_serving::hub::Walk;
-use stratum_serving::stream::{Broken, Downstream, Record, Uplink, records};
+use stratum_serving::stream::{Broken, Downstream, Lane, Record, Uplink, records};
 use stratum_serving::{PATIENCE, Served};
 use stratum_stack::{Answer, Format};
 use stratum_types::{LogId, NodeId, wire};
@@ -34,7 +34,7 @@ use super::connection::RemoteCalls;
 use super::hangup::Hangup;
 use super::hub::{Client, Hub, NoticeName, NoticeReader, Unread};
 use super::mailbox::Mailbox;
-use super::records::{Payer, Question, Remark, Renewal, down, put, up};
+use super::records::{NO_READER, Payer, Question, Remark, Renewal, down, put, up};
 use crate::Namespace;
 use crate::machine::Command;
 use crate::model::{ConnectionEpoch, SessionId};
@@ -94,12 +94,20 @@ impl Remote {
     }
 
     /// It is lost if there is no stream just now.
-    fn send(&self, write: impl FnOnce(&mut Vec<u8>)) {
-        self.uplink.send(self.uplink.stream(), write);
+    fn send_control(&self, write: impl FnOnce(&mut Vec<u8>)) {
+        self.uplink.post(|outbox| outbox.put_control(self.uplink.stream(), write));
     }
 
     fn tell(&self, remark: &Remark) {
-        self.send(|batch| put(batch, up::TELL, 0, remark));
+        self.send_control(|batch| put(batch, up::TELL, 0, remark));
+    }
+
+    /// These may be large, and keep their order.
+    fn tell_of_topics(&self, remark: &Remark) {
+        let write = |batch: &mut Vec<u8>| put(batch, up::TELL, 0, remark);
+        self.uplink.post(|outbox| {
+            outbox.put_behind_calls(self.uplink.stream(), Lane::SHARED, None, write)
+        });
     }
 
     fn tell_of_hello(&self, claimant: &Claimant, client: &str, is_unanswered: bool) {
@@ -124,7 +132,8 @@ impl Remote {
         let open = OpenQuestion::new(self, answer);
         loop {
             let stream = self.uplink.stream();
-            self.uplink.send(stream, |batch| put(batch, up::ASK, open.channel, &asked));
+            let write = |batch: &mut Vec<u8>| put(batch, up::ASK, open.channel, &asked);
+            self.uplink.post(|outbox| outbox.put_urgent_call(stream, write));
             tokio::select! {
                 biased;
                 Ok(answer) = &mut answered => {
@@ -155,7 +164,7 @@ impl Drop for OpenQuestion<'_> {
     fn drop(&mut self) {
         let is_unanswered = self.remote.channels.lock().questions.remove(&self.channel).is_some();
         if is_unanswered {
-            self.remote.send(|batch| put(batch, up::LEAVE, self.channel, &()));
+            self.remote.send_control(|batch| put(batch, up::LEAVE, self.channel, &()));
         }
     }
 }
@@ -186,7 +195,7 @@ impl Backend for Remote {
     }
 
     fn keep_alive(&self, session: SessionId, client: &str) {
-        self.send(|batch| Renewal { session, client, wants_pong: false }.put(batch, 0));
+        self.send_control(|batch| Renewal { session, client, pong: None }.put(batch, 0));
     }
 
     fn note_backlog(&self, client: Option<&str>) {
@@ -260,14 +269,12 @@ impl Downstream for Frontend<Remote> {
         (channels.watches_heard, channels.watches_acknowledged) = (0, 0);
     }
 
-    /// The other connections may owe a renewal. They are woken as a crowd is, a few at a time.
     fn resume(&self) {
         let channels = self.backend.channels.lock();
         let mut waiting = Vec::from_iter(channels.inboxes.iter().filter(|(_, it)| it.is_awaited()));
         // A simulation must replay exactly.
         waiting.sort_unstable_by_key(|(channel, _)| **channel);
         waiting.iter().for_each(|(_, inbox)| inbox.notices.announce());
-        self.hub.wake_all();
     }
 
     /// No connection sees its output before the hub has all the notices that may precede it.
@@ -280,6 +287,9 @@ impl Downstream for Frontend<Remote> {
                     it.output.extend_from_slice(body);
                     it.metered_bytes += if kind == down::OUTPUT { 0 } else { body.len() };
                 }),
+                (down::METERED_OUTPUT, None) => {
+                    self.backend.send_control(|batch| put(batch, up::CREDIT, channel, &NO_READER))
+                }
                 (down::PONG, Some(inbox)) => inbox.add(|it| it.has_pong = true),
                 (down::HANG_UP, Some(inbox)) => {
                     let why = wire::decode_message(body)?;
@@ -308,12 +318,12 @@ impl Downstream for Frontend<Remote> {
         if std::mem::replace(&mut channels.watches_acknowledged, watches_heard) != watches_heard
             || !topics.is_empty()
         {
-            self.backend.tell(&Remark::Unwatch { watches_heard, topics });
+            self.backend.tell_of_topics(&Remark::Unwatch { watches_heard, topics });
         }
         if let Some(walk) = &mut channels.walk {
             let slice = self.hub.next_slice(walk);
             channels.walk.take_if(|_| slice.is_empty());
-            self.backend.tell(&Remark::Slice(slice));
+            self.backend.tell_of_topics(&Remark::Slice(slice));
         }
         !(channels.inboxes.is_empty() && channels.questions.is_empty())
     }

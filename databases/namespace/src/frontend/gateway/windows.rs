@@ -1,7 +1,7 @@
 //! How many calls a connection may have in flight.
 //!
-//! The replica takes a stream's calls in order, so one client's long pipelines would delay all others'
-//! calls. Its connections share one window, and the rest of their calls wait in their sockets.
+//! While its link has room the replica takes a stream's calls in order, so one client's long pipelines would
+//! delay all others' calls. Its connections share one window, and the rest of their calls wait in their sockets.
 
 use std::sync::Arc;
 

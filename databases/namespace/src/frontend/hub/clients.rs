@@ -194,7 +194,7 @@ pub(in crate::frontend) struct Clients<'a> {
 impl Clients<'_> {
     pub fn watch(&mut self, to: &Mailbox, mode: Mode, path: &str) -> Result<(), Hangup> {
         if let Some(channel) = &to.channel {
-            self.watch_for_gateway(&channel.outbox, channel.number, mode, path);
+            self.watch_for_gateway(&channel.outbox, channel.lane.channel, mode, path);
             return Ok(());
         } else if path::is_too_deep(path) {
             return Ok(());

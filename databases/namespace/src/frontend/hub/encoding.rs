@@ -28,8 +28,10 @@ pub(in crate::frontend) struct NoticeWriter {
     /// Whether the stream is to be woken for the first of them.
     is_waiting: bool,
     acls: HashMap<Arc<Acl>, usize>,
-    /// By address. Each is kept, so that no other can have that.
-    ancestors: HashMap<usize, (usize, Arc<Restricted>)>,
+    /// By their records.
+    ancestors: HashMap<(usize, usize, usize), usize>,
+    /// The same by address, which is quicker. Each is kept, so that no other can have that.
+    addresses: HashMap<usize, (usize, Arc<Restricted>)>,
 }
 
 impl NoticeWriter {
@@ -67,7 +69,12 @@ impl NoticeWriter {
         {
             next.announce_to(stream);
         }
-        (self.acls, self.ancestors) = Default::default();
+        (self.acls, self.ancestors, self.addresses) = Default::default();
+    }
+
+    /// For a batch that must wait. Each apply batch has its own copies of the same ancestors.
+    pub fn forget_addresses(&mut self) {
+        self.addresses.clear();
     }
 
     fn acl(&mut self, batch: &mut Vec<u8>, acl: &Arc<Acl>) -> usize {
@@ -92,14 +99,17 @@ impl NoticeWriter {
             Restrictions::Some(nearest) => nearest,
         };
         let address = Arc::as_ptr(nearest).addr();
-        if let Some(&(number, _)) = self.ancestors.get(&address) {
+        if let Some(&(number, _)) = self.addresses.get(&address) {
             return number;
         }
         let (acl, above) =
             (self.acl(batch, &nearest.acl), self.restrictions(batch, &nearest.above));
-        put(batch, down::ANCESTOR, 0, &(nearest.path_length, acl, above));
-        let number = 2 + self.ancestors.len();
-        self.ancestors.insert(address, (number, nearest.clone()));
+        let (record, next) = ((nearest.path_length, acl, above), 2 + self.ancestors.len());
+        let number = *self.ancestors.entry(record).or_insert_with(|| {
+            put(batch, down::ANCESTOR, 0, &record);
+            next
+        });
+        self.addresses.insert(address, (number, nearest.clone()));
         number
     }
 }

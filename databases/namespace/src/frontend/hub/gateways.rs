@@ -20,8 +20,6 @@ use crate::machine::Notice;
 use crate::model::Zxid;
 use crate::tree::{Session, Totals};
 
-/// A gateway that has left so much unread loses its stream.
-const UNREAD_BYTES_MAX: usize = 256 << 20;
 /// A gateway is sent each notice once, however many of its topics have it.
 pub(in crate::frontend) const GATEWAY_LABEL: hub::Label = 0;
 
@@ -65,7 +63,8 @@ impl Hub {
             rules.ending = Session::all_ending(&view).map_err(report)?;
             rules.history.reach(rules.zxid);
 
-            let notices = subscriptions.open(&Account::UNLIMITED, UNREAD_BYTES_MAX);
+            // The stream empties it whenever it is woken, and bounds what it has taken.
+            let notices = subscriptions.open(&Account::UNLIMITED, usize::MAX);
             let owed = rules.readings.take_over(&opening.late, &rules.history, &view);
             let since = opening.heard_until.unwrap_or(rules.zxid);
             let mut missed = rules.history.has_all_after(since).then(Vec::new);

@@ -4,11 +4,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use stratum_stack::View;
 
 use super::ancestors::{Ancestors, Restrictions};
-use super::clients::{Posted, notice_bytes};
+use super::clients::{Posted, acl_bytes, notice_bytes};
 use super::unread::Reading;
 use crate::frontend::hangup::Hangup;
 use crate::machine::Notice;
@@ -51,6 +52,8 @@ pub(in crate::frontend) struct History {
     last: Option<Zxid>,
     changes: VecDeque<Past>,
     bytes: usize,
+    /// How many of the changes share each long ACL, by its address.
+    sharers: HashMap<usize, usize>,
     dismissals: VecDeque<Dismissal>,
     /// Every change, and every dismissal, after these is here.
     changes_after: Zxid,
@@ -75,12 +78,25 @@ impl History {
     }
 
     pub(super) fn add(&mut self, past: Past) {
-        self.bytes += PAST_BYTES + notice_bytes(past.notice());
+        self.bytes += self.count(past.notice(), 1);
         self.changes.push_back(past);
         while let Some(oldest) = self.changes.pop_front_if(|_| self.bytes > BYTES_MAX) {
-            self.bytes -= PAST_BYTES + notice_bytes(oldest.notice());
+            self.bytes -= self.count(oldest.notice(), -1);
             self.changes_after = oldest.notice().zxid;
         }
+    }
+
+    /// Counts a notice in or out, and gives the bytes that no other shares.
+    fn count(&mut self, notice: &Notice, step: isize) -> usize {
+        let (bytes, of_acl) = (PAST_BYTES + notice_bytes(notice), acl_bytes(&notice.acl));
+        if of_acl == 0 {
+            return bytes;
+        }
+        let address = Arc::as_ptr(&notice.acl).addr();
+        let before = self.sharers.remove(&address).unwrap_or(0);
+        let after = before.strict_add_signed(step);
+        self.sharers.extend((after > 0).then_some((address, after)));
+        if before.min(after) == 0 { bytes } else { bytes - of_acl }
     }
 
     pub(super) fn add_dismissal(&mut self, dismissal: Dismissal) {
@@ -133,7 +149,7 @@ impl History {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::model::acl::Acl;
+    use crate::model::acl::{Acl, Grant};
 
     fn change(history: &mut History, zxid: i64, path_bytes: usize) {
         let (zxid, path) = (Zxid(zxid), "/".repeat(path_bytes));
@@ -144,6 +160,20 @@ mod tests {
 
     fn resumable(history: &History) -> Vec<i64> {
         (0..100).filter(|&zxid| history.has_all_after(Zxid(zxid))).collect()
+    }
+
+    #[test]
+    fn an_acl_that_many_changes_share_counts_once() {
+        let grant = Grant { id: "x".repeat(BYTES_MAX / 2), ..Grant::to_anyone(0) };
+        let (mut history, acl) = (History::default(), Arc::new(Acl::Listed(vec![grant].into())));
+        for zxid in (5..=7).map(Zxid) {
+            history.begin(zxid);
+            let notice = Notice { zxid, change: Change::Data, path: "/".into(), acl: acl.clone() };
+            history.add(Past::Change(notice.into()));
+        }
+        assert_eq!(resumable(&history), [4, 5, 6, 7]);
+        change(&mut history, 8, BYTES_MAX * 3 / 4);
+        assert_eq!((resumable(&history), history.sharers.len()), (vec![7, 8], 0));
     }
 
     #[test]

@@ -9,24 +9,24 @@ use std::task::{Context, Poll};
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use stratum_access::{Account, Charge};
-use stratum_serving::stream::put_record;
+use stratum_serving::stream::{BATCH_BYTES, Lane, put_record};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::outbox::Outbox;
 use crate::frontend::hangup::Hangup;
-use crate::frontend::records::{down, put};
+use crate::frontend::records::{NO_READER, down, put};
 use crate::protocol::jute::Encode;
 
 /// The gateway bounds its calls in flight, and so how many outputs of this size can follow.
 const UNMETERED_BYTES_MAX: usize = 1 << 10;
 /// A large answer goes in pieces, so that other clients' answers pass between them.
-const PIECE_BYTES_MAX: usize = 128 << 10;
+const PIECE_BYTES_MAX: usize = 2 * BATCH_BYTES;
 const UNCREDITED_BYTES_MAX: usize = 512 << 10;
-/// A batch of this size takes no more metered output.
-pub(super) const BATCH_BYTES_FULL: usize = 256 << 10;
+/// A batch with so much metered output takes no more of that.
+pub(super) const METERED_BYTES_FULL: usize = 2 * BATCH_BYTES;
 
 pub(in crate::frontend) struct Channel {
-    pub number: u64,
+    pub lane: Lane,
     pub outbox: Arc<Outbox>,
     /// As its calls have it.
     pub(super) caller: Box<[u8]>,
@@ -40,15 +40,27 @@ struct State {
     read: usize,
     charge: Charge,
     uncredited: usize,
-    is_waiting: bool,
+    output: Output,
+}
+
+/// What becomes of its next large piece.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Output {
+    /// It goes if the batch has room, and nobody waits.
+    #[default]
+    Free,
+    Waiting,
+    /// The batch has kept room for it.
+    Admitted,
+    /// Its client has gone.
+    Discarded,
 }
 
 impl Channel {
-    pub(super) fn new(number: u64, outbox: Arc<Outbox>, caller: &[u8], account: &Account) -> Self {
-        let (input, read, uncredited, is_waiting) = Default::default();
-        let state =
-            Mutex::new(State { input, read, charge: account.hold(0), uncredited, is_waiting });
-        Self { number, outbox, caller: caller.into(), state, delegate: AtomicWaker::new() }
+    pub(super) fn new(lane: Lane, outbox: Arc<Outbox>, caller: &[u8], account: &Account) -> Self {
+        let (input, read, uncredited, output) = Default::default();
+        let state = Mutex::new(State { input, read, charge: account.hold(0), uncredited, output });
+        Self { lane, outbox, caller: caller.into(), state, delegate: AtomicWaker::new() }
     }
 
     pub(super) fn push(&self, frame: &[u8]) {
@@ -63,13 +75,16 @@ impl Channel {
     pub(super) fn credit(&self, bytes: usize) {
         let mut state = self.state.lock();
         state.uncredited = state.uncredited.saturating_sub(bytes);
+        if bytes == NO_READER {
+            state.output = Output::Discarded;
+        }
         drop(state);
         self.delegate.wake();
     }
 
-    /// The batch that had no room for it has gone.
     pub(super) fn admit(&self) {
-        self.state.lock().is_waiting = false;
+        let former = std::mem::replace(&mut self.state.lock().output, Output::Admitted);
+        assert!(former == Output::Waiting, "a channel is admitted that does not wait");
         self.delegate.wake();
     }
 
@@ -100,7 +115,7 @@ impl Channel {
     pub(super) fn hang_up(&self, why: Hangup) {
         let mut contents = self.outbox.lock();
         if !(why == Hangup::Unavailable && self.outbox.is_winding_down()) {
-            put(&mut contents.batch, down::HANG_UP, self.number, &why);
+            put(&mut contents.batch, down::HANG_UP, self.lane.channel, &why);
         }
         let retired = self.remove_from(&mut contents);
         drop(contents);
@@ -110,9 +125,9 @@ impl Channel {
 
     fn remove_from(&self, contents: &mut super::outbox::Contents) -> Option<impl Sized + use<>> {
         let is_own = |(it, _): &&(Arc<Self>, _)| std::ptr::eq(&**it, self);
-        contents.delegates.get(&self.number).filter(is_own)?;
+        contents.delegates.get(&self.lane.channel).filter(is_own)?;
         contents.retirements += 1;
-        contents.delegates.remove(&self.number)
+        contents.remove_delegate(self.lane.channel)
     }
 }
 
@@ -148,16 +163,25 @@ impl AsyncWrite for ChannelSocket {
         if piece.len() > UNMETERED_BYTES_MAX {
             channel.delegate.register(context.waker());
             let mut state = channel.state.lock();
-            if state.uncredited >= UNCREDITED_BYTES_MAX || state.is_waiting {
-                return Poll::Pending;
-            } else if contents.batch.len() >= BATCH_BYTES_FULL {
-                state.is_waiting = true;
-                contents.waiting.push_back(channel.clone());
-                return Poll::Pending;
+            let has_room =
+                contents.waiting.is_empty() && contents.metered_bytes < METERED_BYTES_FULL;
+            match state.output {
+                Output::Discarded => return Poll::Ready(Ok(bytes.len())),
+                Output::Waiting => return Poll::Pending,
+                Output::Admitted => state.output = Output::Free,
+                Output::Free if state.uncredited >= UNCREDITED_BYTES_MAX => return Poll::Pending,
+                Output::Free if has_room => contents.metered_bytes += piece.len(),
+                Output::Free => {
+                    state.output = Output::Waiting;
+                    contents.waiting.push(channel.lane, (channel.clone(), piece.len()));
+                    return Poll::Pending;
+                }
             }
             (state.uncredited, kind) = (state.uncredited + piece.len(), down::METERED_OUTPUT);
         }
-        put_record(&mut contents.batch, kind, channel.number, |it| it.extend_from_slice(piece));
+        put_record(&mut contents.batch, kind, channel.lane.channel, |it| {
+            it.extend_from_slice(piece)
+        });
         drop(contents);
         channel.outbox.notices.announce();
         Poll::Ready(Ok(piece.len()))

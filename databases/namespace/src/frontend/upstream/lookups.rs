@@ -16,31 +16,29 @@ use crate::protocol::{Kind, Query, Request, Tagged};
 use crate::tree::Node;
 
 impl Stream {
-    /// Says whether it has answered. A read that sets a watch moves the `moment` on to the newest.
+    /// Gives the bytes of its answer, if it has answered. A read that sets a watch moves the `moment` on to the newest.
     pub(super) fn try_lookup(
         &self,
         (moment, listings): (&mut Moment, &Listings),
         channel: u64,
         call: &Call,
-    ) -> Result<bool, Broken> {
+    ) -> Result<Option<usize>, Broken> {
         if Kind::of(call.frame)? != Kind::Lookup || !moment.ending.is_empty() {
-            return Ok(false);
+            return Ok(None);
         }
         let Tagged { xid, request: Request::Read { query, watch } } =
             Tagged::decode(call.frame, false)?
         else {
-            return Ok(false);
+            return Ok(None);
         };
         if let (Query::Data(path), false) = (&query, watch) {
-            let mut is_small = false;
+            let mut replied = None;
             let is_plain = Node::lend_if_plain(&moment.view, path, |data, stat| {
-                is_small = data.len() <= call.room;
-                if is_small {
-                    self.reply(channel, xid, moment.zxid, Ok((data, stat)));
-                }
+                let reply = || self.reply(channel, xid, moment.zxid, Ok((data, stat)));
+                replied = (data.len() <= call.room).then(reply);
             });
             if is_plain {
-                return Ok(is_small);
+                return Ok(replied);
             }
         }
         let caller = Caller::decode(call.caller)?;
@@ -69,11 +67,20 @@ impl Stream {
         } else {
             read(&moment.view, &moment.ending)
         };
-        Ok(answer.map(|answer| self.reply(channel, xid, moment.zxid, answer)).is_some())
+        Ok(answer.map(|answer| self.reply(channel, xid, moment.zxid, answer)))
     }
 
-    fn reply(&self, channel: u64, xid: i32, zxid: Zxid, result: Result<impl Encode, Code>) {
+    fn reply(
+        &self,
+        channel: u64,
+        xid: i32,
+        zxid: Zxid,
+        result: Result<impl Encode, Code>,
+    ) -> usize {
         let write = |batch: &mut Vec<u8>| reply::reply(batch, xid, zxid, result);
-        put_record(&mut self.outbox.lock().batch, down::OUTPUT, channel, write);
+        let batch = &mut self.outbox.lock().batch;
+        let before = batch.len();
+        put_record(batch, down::OUTPUT, channel, write);
+        batch.len() - before
     }
 }

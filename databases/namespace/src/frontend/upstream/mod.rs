@@ -1,6 +1,6 @@
 //! Serves gateways from this node's replica.
 //!
-//! One task takes each gateway's stream. All the reads that a turn brings share one barrier, and the
+//! One task takes each gateway's stream. All the reads that a turn brings share one barrier, in the `queue`, and the
 //! usual ones are then answered right here, as `lookups`. So are `lone_writes`. Every other request goes to a
 //! *delegate*, which is an ordinary [connection](super::connection) on a `channel`. So does whatever follows it from
 //! the same client, until the delegate has answered all and retires. An idle session costs the replica
@@ -10,41 +10,36 @@ mod channel;
 mod lone_writes;
 mod lookups;
 mod outbox;
+mod pongs;
 mod questions;
+mod queue;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::Context;
 
-use bytes::{Buf, Bytes};
-use futures::FutureExt;
-use futures::future::BoxFuture;
+use bytes::Bytes;
 use stratum_access::Account;
 use stratum_frontend::FramedSocket;
 use stratum_host::{Instant, Metrics};
-use stratum_serving::stream::{Broken, Payers, Record, Responder, Upstream, records};
+use stratum_serving::stream::{Broken, Lane, Payers, Record, Responder, Upstream, records};
 use stratum_stack::Caller as Waiter;
 use stratum_types::wire;
 
 pub(super) use self::channel::Channel;
-use self::channel::{BATCH_BYTES_FULL, ChannelSocket};
+use self::channel::ChannelSocket;
 use self::lone_writes::LoneWrite;
 pub(super) use self::outbox::Outbox;
+use self::pongs::Pings;
+use self::queue::Queue;
 use super::Frontend;
 use super::backend::Backend;
 use super::connection::{Connection, Delegation};
 use super::hangup::Hangup;
 use super::mailbox::Mailbox;
-use super::records::{Call, Caller, Opening, Renewal, down, put, up};
+use super::records::{Call, Caller, Opening, Renewal, up};
 use super::traffic::Traffic;
 use crate::model::Zxid;
-use crate::protocol::looked_up;
-use crate::tree::Node;
-
-/// About half a millisecond's work.
-const CALLS_PER_TURN_MAX: usize = 256;
-/// About as many cache misses as a core can have under way.
-const PREFETCHED_MAX: usize = 16;
 
 pub(super) struct Gateways {
     frontend: Arc<Frontend>,
@@ -80,8 +75,8 @@ impl Upstream for Gateways {
         let opening: Opening = wire::decode_message(opening)?;
         let (frontend, since) = (self.frontend.clone(), opening.heard_until);
         let outbox = Arc::new(Outbox::new(frontend.hub.subscribe_gateway(opening)?, since));
-        let (arrived, queue, lone_writes) = Default::default();
-        Ok(Stream { frontend, all: self, outbox, arrived, queue, lone_writes })
+        let (queue, pings, lone_writes) = Default::default();
+        Ok(Stream { frontend, all: self, outbox, queue, pings, lone_writes })
     }
 }
 
@@ -89,19 +84,10 @@ pub(super) struct Stream {
     frontend: Arc<Frontend>,
     all: Arc<Gateways>,
     outbox: Arc<Outbox>,
-    /// The batches of this turn that have queued records.
-    arrived: Vec<Bytes>,
-    /// What is left of earlier ones, oldest first.
-    queue: VecDeque<Queued>,
+    queue: Queue,
+    pings: Pings,
     /// By channel.
     lone_writes: BTreeMap<u64, LoneWrite>,
-}
-
-struct Queued {
-    since: Instant,
-    /// If that has yet to pass.
-    barrier: Option<BoxFuture<'static, ()>>,
-    batch: Bytes,
 }
 
 impl Responder for Stream {
@@ -124,58 +110,44 @@ impl Responder for Stream {
                     }
                 }
                 up::RENEW => {
-                    let Renewal { session, client, wants_pong } = Renewal::decode(body)?;
+                    let Renewal { session, client, pong } = Renewal::decode(body)?;
                     self.frontend.backend.keep_alive(session, client);
-                    if wants_pong {
-                        put(&mut self.outbox.lock().batch, down::PONG, channel, &());
+                    if let Some(wanted) = pong {
+                        self.pings.add(wanted, channel, session, self.frontend.host().now());
                     }
                 }
                 // It must follow the channel's calls, or those would have a delegate that nobody ends.
-                up::LEAVE if is_queued || !(self.arrived.is_empty() && self.queue.is_empty()) => {
-                    is_queued = true
-                }
+                up::LEAVE if is_queued || self.queue.has_batches() => is_queued = true,
                 up::LEAVE => self.leave(channel),
-                up::CREDIT => {
-                    let bytes = wire::decode_message(body)?;
-                    self.outbox.lock().delegates.get(&channel).inspect(|it| it.0.credit(bytes));
-                }
+                up::CREDIT => self.outbox.credit(channel, wire::decode_message(body)?),
                 up::ASK => self.ask(channel, wire::decode_message(body)?),
                 up::TELL => self.hear(wire::decode_message(body)?),
                 _ => return Err(Broken),
             }
         }
-        self.arrived.extend(is_queued.then_some(batch));
+        if is_queued {
+            self.queue.add(batch);
+        }
         Ok(())
     }
 
-    fn work(&mut self, context: &mut Context) -> Result<bool, Broken> {
-        if !self.arrived.is_empty() {
-            let mut barrier = self.frontend.backend.pinned.barrier().map(FutureExt::boxed);
-            barrier.take_if(|barrier| barrier.poll_unpin(context).is_ready());
-            let since = self.frontend.host().now();
-            let queued = |batch| Queued { since, barrier: barrier.take(), batch };
-            self.queue.extend(self.arrived.drain(..).map(queued));
-        }
-        let mut allowance = CALLS_PER_TURN_MAX;
-        while let Some(Queued { barrier, .. }) = self.queue.front_mut()
-            && barrier.as_mut().is_none_or(|barrier| barrier.poll_unpin(context).is_ready())
-            && let Some(Queued { since, mut batch, .. }) = self.queue.pop_front()
-        {
-            let served = self.serve_queued(&batch, &mut allowance)?;
-            batch.advance(served);
-            if !batch.is_empty() {
-                self.queue.push_front(Queued { since, barrier: None, batch });
-                context.waker().wake_by_ref();
-                break;
-            }
-        }
+    fn write_control(&mut self, control: &mut Vec<u8>, confirmed: Instant) -> Result<(), Broken> {
+        self.write_pongs(control, confirmed)
+    }
+
+    fn work(&mut self, context: &mut Context, is_full: bool) -> Result<bool, Broken> {
+        self.serve_queue(context, is_full)?;
         // First, so that a later outcome wakes it.
         let has_news = self.outbox.notices.has_news(context);
         self.finish_lone_writes()?;
+        if is_full {
+            self.outbox.encode_notices()?;
+        }
         Ok(has_news || !self.outbox.lock().batch.is_empty())
     }
 
     fn seal(&mut self, batch: &mut Vec<u8>) -> Result<(), Broken> {
+        self.queue.note_sealed();
         self.outbox.seal(&self.frontend.hub, batch)
     }
 
@@ -190,57 +162,17 @@ impl Responder for Stream {
     }
 
     fn wind_down(&mut self) {
-        self.arrived.clear();
-        self.queue.clear();
+        self.queue = Queue::default();
         self.outbox.wind_down();
         self.lone_writes.values_mut().for_each(LoneWrite::withdraw);
     }
 
     fn queued_since(&self) -> Option<Instant> {
-        self.queue.front().map(|it| it.since)
+        self.queue.since()
     }
 }
 
 impl Stream {
-    /// Returns how many bytes of the batch it has done with.
-    fn serve_queued(&mut self, batch: &[u8], allowance: &mut usize) -> Result<usize, Broken> {
-        let mut retirements = self.outbox.lock().retirements;
-        let (mut moment, listings) =
-            self.frontend.hub.at_moment(|_, it| Ok(it.listings.clone()))?;
-        let (mut rest, mut prefetched, mut lookups) = (batch, 0, 0);
-        while *allowance > 0 && !rest.is_empty() {
-            if prefetched == 0 {
-                if self.outbox.lock().batch.len() >= BATCH_BYTES_FULL {
-                    break;
-                }
-                let next = records(rest).take(PREFETCHED_MAX).filter(|it| it.kind == up::CALL);
-                let paths = next.filter_map(|it| looked_up(Call::decode(it.body).ok()?.frame));
-                Node::prefetch(&moment.view, paths);
-                prefetched = PREFETCHED_MAX;
-            }
-            (*allowance, prefetched) = (*allowance - 1, prefetched - 1);
-            let Record { kind, channel, body } = Record::take(&mut rest).ok_or(Broken)?;
-            if kind == up::LEAVE {
-                self.leave(channel);
-            } else if kind == up::CALL
-                && let call @ Call { is_queued: true, .. } = Call::decode(body)?
-                && !self.pass_to_delegate(channel, &call)?
-            {
-                // A delegate that has just retired may have shown its client a later state.
-                let latest = self.outbox.lock().retirements;
-                if std::mem::replace(&mut retirements, latest) != latest {
-                    moment = self.frontend.hub.moment()?;
-                }
-                match self.try_lookup((&mut moment, &listings), channel, &call)? {
-                    true => lookups += 1,
-                    false => self.delegate(channel, &call)?,
-                }
-            }
-        }
-        self.frontend.backend.handle.count_reads(lookups);
-        Ok(batch.len() - rest.len())
-    }
-
     /// Says whether the channel has one. A client logs in only when all its calls have their answers,
     /// so a delegate with other credentials has nothing left to do.
     fn pass_to_delegate(&mut self, channel: u64, call: &Call) -> Result<bool, Broken> {
@@ -265,7 +197,8 @@ impl Stream {
         waits: Option<Waiter>,
     ) -> Result<Mailbox, Broken> {
         let caller = Caller::decode(call.caller)?;
-        let channel = Arc::new(Channel::new(number, self.outbox.clone(), call.caller, &account));
+        let lane = Lane::new(caller.client, number);
+        let channel = Arc::new(Channel::new(lane, self.outbox.clone(), call.caller, &account));
         channel.push(call.frame);
         let mailbox = Mailbox::of_delegate(channel.clone());
         let delegation = Delegation {
@@ -290,7 +223,8 @@ impl Stream {
         };
         let (host, mut contents) = (self.frontend.host(), self.outbox.lock());
         let task = host.spawn(account.schedule(host, serving));
-        let replaced = contents.delegates.insert(number, (channel, task));
+        let replaced = contents.remove_delegate(number);
+        contents.delegates.insert(number, (channel, task));
         drop(contents);
         drop(replaced);
         Ok(mailbox)
@@ -298,8 +232,9 @@ impl Stream {
 
     fn leave(&mut self, channel: u64) {
         self.lone_writes.remove(&channel);
+        self.queue.forget(channel);
         let mut contents = self.outbox.lock();
-        let stopped = (contents.delegates.remove(&channel), contents.questions.remove(&channel));
+        let stopped = (contents.remove_delegate(channel), contents.questions.remove(&channel));
         drop(contents);
         drop(stopped);
     }

@@ -2,23 +2,24 @@
 //!
 //! Whoever needs both locks takes the hub's first.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard};
 use stratum_host::Task;
 use stratum_serving::hub::{self, Subscriptions, Topic};
-use stratum_serving::stream::Broken;
+use stratum_serving::stream::{Broken, ByTurns};
 
-use super::channel::Channel;
+use super::channel::{Channel, METERED_BYTES_FULL};
 use crate::frontend::hub::{GATEWAY_LABEL, Hub, NoticeWriter, Rules, Subscribed, covers};
 use crate::frontend::mailbox::Outcome;
-use crate::frontend::records::{down, put};
+use crate::frontend::records::{NO_READER, down, put};
 use crate::model::Zxid;
 
-/// So many channels that wait for room are let in after each batch.
-const ADMITTED_MAX: usize = 16;
+/// A gateway that has left so much unread loses its stream. A client whose watches bring megabytes at once
+/// is hung up on long before that.
+const UNREAD_BYTES_MAX: usize = 256 << 20;
 
 pub(in crate::frontend) struct Outbox {
     /// It wakes the stream's task for all other news too.
@@ -33,8 +34,9 @@ pub(in crate::frontend) struct Outbox {
 pub(super) struct Contents {
     pub batch: Vec<u8>,
     pub writer: NoticeWriter,
-    /// The gateway has been sent all up to here.
+    /// The batches that have been sealed have all up to here, and those before the last up to there.
     told_until: Zxid,
+    pub sent_until: Zxid,
     /// How many `WATCHED` it has been sent, and the last for each topic, until it has heard that.
     watches_told: u64,
     unheard_watches: BTreeMap<Topic, u64>,
@@ -42,8 +44,29 @@ pub(super) struct Contents {
     /// How many have ended.
     pub retirements: u64,
     pub questions: BTreeMap<u64, Task>,
-    /// They have large output, and wait for the batch to go.
-    pub waiting: VecDeque<Arc<Channel>>,
+    /// How much of the batch is metered output, or is kept for the channels that have been admitted.
+    pub metered_bytes: usize,
+    /// They wait for room in a batch, each with the bytes of its next piece.
+    pub waiting: ByTurns<(Arc<Channel>, usize)>,
+}
+
+impl Contents {
+    /// Drop it after the lock.
+    pub fn remove_delegate(&mut self, channel: u64) -> Option<(Arc<Channel>, Task)> {
+        self.waiting.remove(channel).for_each(drop);
+        self.delegates.remove(&channel)
+    }
+
+    fn admit_waiting(&mut self) {
+        self.metered_bytes = 0;
+        while self.metered_bytes < METERED_BYTES_FULL
+            && let Some((lane, (channel, bytes))) = self.waiting.pop()
+        {
+            self.waiting.spend(lane, bytes);
+            self.metered_bytes += bytes;
+            channel.admit();
+        }
+    }
 }
 
 impl Outbox {
@@ -60,6 +83,7 @@ impl Outbox {
             }
             None => put(&mut contents.batch, down::GAP, 0, &()),
         }
+        contents.sent_until = contents.told_until;
         let (outcomes, is_winding_down) = Default::default();
         Self { notices, contents: Mutex::new(contents), outcomes, is_winding_down }
     }
@@ -71,6 +95,14 @@ impl Outbox {
 
     pub(super) fn take_outcomes(&self) -> Vec<(u64, Outcome)> {
         std::mem::take(&mut self.outcomes.lock())
+    }
+
+    pub(super) fn credit(&self, channel: u64, bytes: usize) {
+        let contents = &mut *self.lock();
+        if bytes == NO_READER {
+            contents.waiting.remove(channel).for_each(drop);
+        }
+        contents.delegates.get(&channel).inspect(|it| it.0.credit(bytes));
     }
 
     /// The writes that have yet to go to the log are left for the gateway's next replica.
@@ -122,6 +154,14 @@ impl Outbox {
         });
     }
 
+    /// Notices share their ACLs, so only a batch shows what they weigh together.
+    pub(super) fn encode_notices(&self) -> Result<(), Broken> {
+        let contents = &mut *self.lock();
+        self.move_notices(contents)?;
+        contents.writer.forget_addresses();
+        (contents.batch.len() <= UNREAD_BYTES_MAX).then_some(()).ok_or(Broken)
+    }
+
     fn move_notices(&self, contents: &mut Contents) -> Result<(), Broken> {
         while let Some((_, posted)) =
             self.notices.take_one(|_, _| true, |_| false).or(Err(Broken))?
@@ -133,23 +173,19 @@ impl Outbox {
 
     /// Completes the batch with all that its output may show, and swaps it for the `empty` one.
     pub(super) fn seal(&self, hub: &Hub, empty: &mut Vec<u8>) -> Result<(), Broken> {
-        let admitted = hub.with_gateways(|zxid, history, _| {
+        hub.with_gateways(|zxid, history, _| {
             let contents = &mut *self.lock();
             self.move_notices(contents)?;
             contents.writer.end_batch(&mut contents.batch, &self.notices);
-            let Contents { batch, told_until, waiting, .. } = contents;
+            let Contents { batch, told_until, sent_until, .. } = contents;
             for dismissal in history.dismissals_after(*told_until).ok_or(Broken)? {
                 put(batch, down::DISMISSAL, 0, dismissal);
             }
-            *told_until = zxid;
+            *sent_until = std::mem::replace(told_until, zxid);
             put(batch, down::PROGRESS, 0, &zxid);
             std::mem::swap(batch, empty);
-            if waiting.len() > ADMITTED_MAX {
-                self.notices.announce();
-            }
-            Ok::<_, Broken>(Vec::from_iter(waiting.drain(..waiting.len().min(ADMITTED_MAX))))
-        })?;
-        admitted.iter().for_each(|channel| channel.admit());
-        Ok(())
+            contents.admit_waiting();
+            Ok(())
+        })
     }
 }

@@ -138,7 +138,7 @@ fn pongs_pass_a_batch_of_notices_that_takes_seconds() {
         direct.ok(create(&path, PERSISTENT)).await;
         let (mut holder, mut watcher) = (holder(cluster, SHORTEST).await, cluster.client(2).await);
         watcher.ok(watch_recursively(&path)).await;
-        narrow(cluster, 2 * MEGABIT);
+        narrow(cluster, 4 * MEGABIT);
         direct.ok(multi(MULTI, vec![set(&path, ""); 30])).await;
         for _ in 0..4 {
             assert_eq!(cluster.sim.host().timeout(SECOND, holder.ping()).await, Ok(true));

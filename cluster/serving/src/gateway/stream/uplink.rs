@@ -24,7 +24,7 @@ use super::pipe::{Broken, Header, Parting, Pipe};
 use super::records::records;
 use super::search::{Search, Successor};
 use super::state::{Hints, Phase, Reason, State, TICK};
-use crate::Served;
+use crate::{PATIENCE, Served};
 
 const TICKS_A_SECOND: u64 = 10;
 const TICKS_TO_CLOSE_IDLE: u32 = 100;
@@ -32,8 +32,8 @@ const TICKS_TO_CLOSE_IDLE: u32 = 100;
 const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
 /// A peer passes for silent until the first pong on a new connection, which takes so many round trips.
 const ROUND_TRIPS_TO_FIRST_PONG: u32 = 5;
-/// So one that has been idle, and may not know the round trip, waits this long.
-const FIRST_PONG_WAIT: Duration = Duration::from_millis(1500);
+/// A gateway that has been idle does not know the round trip, and waits this long.
+const FIRST_PONG_WAIT: Duration = PATIENCE;
 /// A replica whose stream was blocked is taken only for want of another, for this long.
 const SHUNNED_FOR: Duration = Duration::from_secs(60);
 /// So that a replica that breaks each stream at once is not dialled without a pause.

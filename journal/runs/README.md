@@ -34,3 +34,4 @@ Measurements and checks of earlier builds. [The benchmarks](../../docs/benchmark
 - [Benchmarks of builds before e705ede9](benchmarks-before-e705ede9.md)
 - [The floors of speed at e705ede9](floors-at-e705ede9.md), plain and guided, in turn with 97c10ed1
 - [Catching up, a table's restore and a flood's neighbour](floods-and-a-restore-at-9a19a819.md), at 9a19a819
+- [Overlapping faults](overlapping-faults-at-06c95cc3.md), at 06c95cc3

@@ -1,4 +1,5 @@
 """The cluster and the verdicts of ../defects/lib, and a load that remembers what it was told."""
+import contextlib
 import itertools
 import os
 import re
@@ -104,8 +105,9 @@ def power_off(cluster: Cluster, *nodes: clusters.Node) -> None:
     """Kills them and deletes their watermarks. What they had not synced is kept."""
     cluster.kill(*nodes)
     for watermark in Path("/dev/shm").glob("stratum-*/*"):
-        if watermark.read_bytes().endswith(tuple(os.fsencode(os.path.realpath(node.data)) for node in nodes)):
-            watermark.unlink()
+        with contextlib.suppress(FileNotFoundError):  # Another node may just have removed its own.
+            if watermark.read_bytes().endswith(tuple(os.fsencode(os.path.realpath(node.data)) for node in nodes)):
+                watermark.unlink()
 
 
 def await_health(cluster, *among):

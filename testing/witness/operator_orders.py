@@ -58,6 +58,12 @@ class Operator:
     def lease(self, _):
         return self._order("layer", ("enable", "disable")[self.counts["lease"] % 2], "lease")
 
+    def layer(self, shard):
+        return self._order("layer", random.choice(["enable", "disable"]), random.choice(["batching", "observe"]), "--shard", shard)
+
+    def replicas(self, shard):
+        return self._order("shard", "replicas", shard, random.randint(5, len(self.cluster.nodes) - len(self.gateways)))
+
     def switch(self, shard):
         return self._order("log", "switch", shard, random.choice(["native", f"etcd://{self.etcd}"]))
 

@@ -25,12 +25,16 @@ sys.path.append(str(HERE.parent / "promises"))
 from common import STRATUM, Cluster, clusters, log_of, need, say, sh, verdict, wait_for
 from faults import HANG_SECONDS, Broken, Faults
 from lib import Refused
+from lib.false_clocks import ClockedCluster
 from lib.log_faults import private_network
 from operator_orders import Operator
 from scenes import SCENES
+from storm import Storm
 
 RECORDER, RESULTS = os.environ["RECORDER"], os.environ["RESULTS"]
 TUNE = {"store_memory_mib": 32, "threads": 2, "flush_every": "2s", "absence_max": "2s", "balance_after": "5s"}
+CLOCK_FAULTS = ("wrong_clock", "frozen_clocks")
+PORT_SHIFT = 1000
 
 
 def moments_ms(text):
@@ -50,13 +54,18 @@ class Trial:
             variables = {"LD_PRELOAD": f"{self.scratch.name}/uneven_sync.so", "FAIL_SYNC": f"{self.scratch.name}/fail"}
             sh("cc", "-shared", "-fPIC", "-o", variables["LD_PRELOAD"], str(HERE / "uneven_sync.c"))
         clusters.STRATUM = self.old or STRATUM
-        self.cluster = cluster = Cluster(nodes=scene.nodes, shards=2, tls=scene.tls, env=variables, tune=TUNE | scene.tune, disk=scene.disk_mb and ("ext4", scene.disk_mb))
+        options = {"nodes": scene.nodes, "shards": 2, "tls": scene.tls, "tune": TUNE | scene.tune, "disk": scene.disk_mb and ("ext4", scene.disk_mb)}
+        self.cluster = cluster = ClockedCluster(**options) if scene.has(*CLOCK_FAULTS) else Cluster(env=variables, **options)
         atexit.register(sh, "sh", "-c", f"cp {cluster.dir}/*.log {cluster.root}/beside* {RESULTS}", check=False)
         self.record, self.backup, self.restored_tables = f"{RESULTS}/record", f"{cluster.root}/backup", {}
         self.gateways = cluster.nodes[scene.nodes - scene.gateways:]
-        self.faults = Faults(cluster, self.gateways)
+        self.faults = (Storm if scene.lanes else Faults)(cluster, self.gateways)
         if self.gateways:
             self._insist("shard", "move", "s1", ",".join(node.id for node in cluster.nodes if node not in self.gateways))
+        if scene.named_instances:
+            for kind, frontend in (("namespace", "zookeeper"), ("kv", "etcd")):
+                port = int(cluster.nodes[0].entry[frontend].rsplit(":", 1)[1]) + PORT_SHIFT
+                self._insist("instance", "create", kind, f"named-{kind}", "--port", port)
         if scene.restores:
             self._insist("backup", "start", self.backup, "--ship-every", "1s", "--snapshot-every", "25s")
 
@@ -122,7 +131,10 @@ class Trial:
     def record_faults(self):
         """Returns the time from which, and that until which, the backup's moments are worth restoring."""
         scene = self.scene
-        options = ["-bulk"] * scene.bulk + ["-gateways", ",".join(map(str, self.gateways))]
+        settings = {"bulk": scene.bulk, "gateways": ",".join(map(str, self.gateways)), "pace": scene.pace, "upgrading": scene.upgrade,
+                    "port-shift": PORT_SHIFT * scene.named_instances, "known-issues": scene.known_issues, "wrong-clocks": scene.has(*CLOCK_FAULTS),
+                    "may-refuse": scene.has("full_disk", "rate_quota", "space_quota")}
+        options = [f"-{name}={value}" for name, value in settings.items()]
         self.recorder = subprocess.Popen(self._recorder(self.cluster, *options, "load", self.cluster.json, self.record), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         self.cluster.children.append(self.recorder)
         need((said := self.recorder.stdout.readline().strip()) == "loading", f"the recorder does not begin: {said}")
@@ -130,12 +142,17 @@ class Trial:
             self.upgrade()
         self._tell_recorder("served")
         began, operator = time.time(), Operator(self.cluster, self.gateways, scene.orders, self.backup)
+        if scene.lanes:
+            self.faults.rage(scene.lanes, scene.seconds)
         for turn, name in enumerate(itertools.cycle(scene.faults)):
             if turn >= len(scene.faults) and operator.turns >= len(scene.orders) and time.time() > began + scene.seconds:
                 break
             time.sleep(random.uniform(0.3, 3))
             self.faults.strike(name)
         operator.stop()
+        if scene.has(*CLOCK_FAULTS):
+            for node in self.cluster.nodes:
+                self.cluster.set_wall_clock(node, 0)
         for name in scene.last_faults:
             self.faults.strike(name)
         self._tell_recorder("served")

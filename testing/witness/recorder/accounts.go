@@ -218,14 +218,14 @@ func accountWriter(draw func() []Part) func() {
 		o.Parts = parts
 		request := o.transactRequest(id)
 		sendAs := func(o *Op) {
-			s.send(o, tries, func() error {
+			s.send(o, tries, func(o *Op) error {
 				if o.Err != "" && tries > 3 && !oneIn(3) {
 					return o.takeAnswer(send(within(20000), o, request))
 				}
 				return o.takeAnswer(send(anyDeadline(), o, request))
 			})
 		}
-		if sendAs(o); id != nil && o.Outcome != Unknown && o.Outcome != Refused && oneIn(8) {
+		if sendAs(o); id != nil && o.isAnswered() && oneIn(8) {
 			again := begin("accounts", "retry")
 			again.Parts, again.RetryOf = parts, o.ID
 			sendAs(again)
@@ -330,6 +330,7 @@ func startAccounts() (readBack func()) {
 	loop(1, 500, func() { keepIndexes(usersTable) })
 	for range 4 {
 		loop(1, 15, accountWriter(drawTransfer))
+		loop(1, 30, accountWriter(drawTransfer))
 		loop(1, 20, accountWriter(drawEmails))
 	}
 	loop(2, 40, func() { readTogether(anyDeadline(), oneOf(2, 3, 5)) })

@@ -18,11 +18,10 @@ import (
 )
 
 func startBulk() {
-	t := goClient.Table("bulk")
-	insist("create a table", func() error { _, err := goClient.CreateTable(within(9000), "bulk", 0); return err })
+	t := makeTable("bulk")
 	insist("index it", func() error { return t.CreateIndex(within(9000), "a") })
 	for worker := range int64(4) {
-		b := &bulkTable{table: t, worker: worker + 1, model: map[string]bulkRow{}}
+		b := &bulkTable{table: t, worker: worker + 1, model: map[string]bulkRow{}, versions: map[string]uint64{}}
 		loop(1, 15, func() { oneOf(b.write, b.write, b.write, b.get, b.get, b.get, b.scan, b.scan, b.scan, b.query)() })
 	}
 	loop(1, 3000, func() {
@@ -56,10 +55,7 @@ func startColdTree() {
 	var next atomic.Int64
 	z := &zkSession{}
 	loop(1, 10, func() {
-		if z.isExpired {
-			z = &zkSession{}
-		}
-		if z.connect() {
+		if z.connectOrRenew() {
 			z.pipeline(time.Second, zkCall{opSetData, jute{}.text(leaf(next.Add(1))).text("x").int(anyVersion), nil})
 		}
 	})
@@ -90,9 +86,10 @@ type bulkRow struct {
 }
 
 type bulkTable struct {
-	table  *stratum.Table
-	worker int64
-	model  map[string]bulkRow // by partition, a slash and the sort key
+	table    *stratum.Table
+	worker   int64
+	model    map[string]bulkRow // by partition, a slash and the sort key
+	versions map[string]uint64  // by partition
 }
 
 var padding = func() []byte {
@@ -145,6 +142,8 @@ func (b *bulkTable) write() {
 	if expect("service", !errors.Is(err, stratum.ErrOutcomeUnknown), "a write gets no answer", err); err != nil {
 		return
 	}
+	expect("bulk", written.Version > b.versions[partition], "a partition's versions do not grow", partition, written.Version)
+	b.versions[partition] = written.Version
 	for key, row := range changes {
 		row.version = written.Version
 		if b.model[key] = row; kind == "delete" {
@@ -217,10 +216,7 @@ type bulkDirectory struct {
 func childName(n int) string { return fmt.Sprint("n", n, strings.Repeat("y", n%9*9)) }
 
 func (b *bulkDirectory) call() {
-	if b.z.isExpired {
-		b.z = &zkSession{}
-	}
-	if !b.z.connect() {
+	if !b.z.connectOrRenew() {
 		return
 	}
 	for name, data := range b.inDoubt {

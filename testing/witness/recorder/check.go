@@ -21,6 +21,9 @@ func check(r *Record) (judged map[string]int, findings []Finding) {
 	c.checkAccounts()
 	c.checkKV()
 	c.checkZooKeeper()
+	for _, tree := range c.Trees {
+		c.checkTree(tree)
+	}
 	c.checkRetries()
 	c.checkErrors()
 	return c.judged, c.findings
@@ -75,7 +78,8 @@ func (c *checker) attribute(s *step, o *Op, effects map[*Op]int) {
 	effects[o]++
 	s.op = o
 	if s.after(o.Start, o); o.Outcome == OK {
-		c.expect("writes", o.Version == s.version, o.DB+": a write has another version than it was told", o, s.version)
+		// A transaction may not tell the versions of its later parts.
+		c.expect("writes", o.Version == s.version || o.Version == 0 && o.PartOf != 0, o.DB+": a write has another version than it was told", o, s.version)
 		s.before(o.End, o)
 	}
 }
@@ -120,7 +124,7 @@ func (c *checker) checkRetries() {
 			continue
 		}
 		first := c.byID[o.RetryOf]
-		if o.Outcome == Unknown || o.Outcome == Refused {
+		if !o.isAnswered() {
 			isRejected := strings.Contains(o.Err, "code = InvalidArgument") || strings.Contains(o.Err, "code = Aborted") || strings.Contains(o.Err, "code = PermissionDenied")
 			c.expect("retries", !isRejected, o.DB+": a retry was rejected", o, first)
 			continue
@@ -138,6 +142,9 @@ func (c *checker) checkErrors() {
 		// The index on teams comes and goes.
 		if (o.DB == "table" || o.DB == "accounts" && o.Kind != "team") && o.Start > c.UpgradedAt && !o.isRestored() {
 			c.expect("service", !rejection.MatchString(o.Err), o.DB+": a valid call was rejected", o)
+		}
+		if o.DB == "kv" {
+			c.expect("service", !strings.Contains(o.Err, "code = InvalidArgument") && !strings.Contains(o.Err, "future revision"), "kv: a valid call was rejected", o)
 		}
 		if o.IsOverQuota {
 			onlyDeletes := o.Mutations != nil && !slices.ContainsFunc(o.Mutations, func(m Mutation) bool { return m.Kind != "delete" })

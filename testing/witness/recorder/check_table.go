@@ -9,6 +9,9 @@ import (
 // docs/guarantees.md allows a TTL 5 ms, and times in rows are rounded.
 const clockSlackMs = 6
 
+// It allows a write's time to be a second behind.
+const lagMsMax = 1100
+
 type tableChecker struct {
 	*checker
 	ops       []*Op
@@ -37,9 +40,7 @@ func (base *checker) checkTable() {
 			c.checkWatch(w)
 		}
 	}
-	for _, learn := range c.learnt {
-		learn()
-	}
+	c.learnt.apply()
 	for _, t := range c.timelines {
 		c.expectLinearizable("table", t)
 	}
@@ -130,6 +131,9 @@ func (c *tableChecker) explainSteps(t *timeline) {
 		if c.attribute(s, o, c.effects); isGuessed {
 			s.op = nil
 		}
+		if !isGuessed && !c.HasWrongClocks && o.Start > c.UpgradedAt {
+			c.expect("times", o.Start/1000-s.changes[0].TimeMs < lagMsMax, "table: a write's time is over a second behind", s.changes, o)
+		}
 		for _, m := range o.Mutations {
 			if m.TTLMs > 0 {
 				ttlEnds[m.Key] = o.Start + m.TTLMs*1000
@@ -152,6 +156,9 @@ func (c *tableChecker) checkAnswer(o *Op) {
 	}
 	switch {
 	case o.Kind == "write":
+		if o.PartOf != 0 {
+			c.expect("transactions", c.effects[o] == c.effects[c.byID[o.PartOf]], "table: a transaction took effect in part", o, c.byID[o.PartOf])
+		}
 		if c.expectOutcome(o, c.effects[o]); o.Outcome == Unmet {
 			c.expect("writes", shows(func(s *step) bool { return !versionsHold(o, s.state) }), "table: a version that held was refused", o)
 		}
@@ -195,6 +202,12 @@ func (c *tableChecker) checkFencing() {
 			if s.op != nil && s.op.Token > 0 {
 				fenced = append(fenced, s)
 			}
+		}
+	}
+	// A write whose condition has failed shuts lower tokens out all the same.
+	for _, o := range c.ops {
+		if o.Kind == "write" && o.Outcome == Unmet && o.Token > 0 && o.Start > c.UpgradedAt {
+			fenced = append(fenced, &step{op: o, bounds: bounds{late: o.End}})
 		}
 	}
 	slices.SortFunc(fenced, func(a, b *step) int { return cmp.Compare(b.op.Token, a.op.Token) })
@@ -244,7 +257,9 @@ func (c *tableChecker) checkWatch(w *Watch) {
 }
 
 func (w *Watch) describe() Watch {
-	return Watch{DB: w.DB, Partition: w.Partition, Via: w.Via, WithRows: w.WithRows, Start: w.Start, From: w.From}
+	bare := *w
+	bare.Batches = nil
+	return bare
 }
 
 func (c *tableChecker) checkChange(held *tableCopy, batch Batch, row Row) {

@@ -9,8 +9,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -30,6 +32,7 @@ const hangTime = 4 * time.Minute
 type node struct {
 	ID, Table, Zookeeper, Etcd, HTTP string
 	tableConn, etcdConn              *grpc.ClientConn
+	pipeline                         *pipeline
 }
 
 var (
@@ -52,13 +55,21 @@ func connect(clusterFile string) {
 	}
 	var addresses []string
 	for _, n := range nodes {
+		n.Zookeeper, n.Etcd = shifted(n.Zookeeper), shifted(n.Etcd)
 		n.tableConn, n.etcdConn, addresses = dial(n.Table), dial(n.Etcd), append(addresses, n.Table)
+		n.pipeline = openPipeline(n.tableConn)
 		if *gateways == "" || slices.Contains(strings.Split(*gateways, ","), n.ID) {
 			gatewayNodes = append(gatewayNodes, n)
 		}
 	}
 	goClient, err = stratum.New(stratum.Config{Nodes: addresses, TLS: tlsConfig})
 	must(err)
+}
+
+func shifted(address string) string {
+	host, port, err := net.SplitHostPort(address)
+	must(err)
+	return net.JoinHostPort(host, fmt.Sprint(idIn(port)+int64(*portShift)))
 }
 
 func dial(address string) *grpc.ClientConn {
@@ -89,6 +100,28 @@ func markNodeErrors(ctx context.Context, method string, request, reply any, conn
 func oneOf[T any](choices ...T) T { return choices[rand.IntN(len(choices))] }
 func oneIn(n int) bool            { return rand.IntN(n) == 0 }
 
+// idIn is 0 for any other text.
+func idIn(text string) int64 {
+	id, _ := strconv.ParseInt(strings.TrimSpace(text), 10, 64)
+	return id
+}
+
+// valueOf is what a write stores in etcd or ZooKeeper. A few values are long, since large writes take another queue.
+func valueOf(writer int64) string {
+	if writer%101 == 0 {
+		return fmt.Sprint(writer, strings.Repeat(" ", 70_000))
+	}
+	return fmt.Sprint(writer)
+}
+
+// writerOf is 0 for an empty value, and `none` for one that nobody wrote.
+func writerOf(value string) int64 {
+	if writer := idIn(value); value == "" || value == valueOf(writer) {
+		return writer
+	}
+	return none
+}
+
 // pick notes its choice in the op, if there is one.
 func pick(among []*node, o *Op) *node {
 	n := oneOf(among...)
@@ -107,12 +140,15 @@ func within(ms int) context.Context {
 // Some calls are given up while they are under way.
 func anyDeadline() context.Context { return within(oneOf(30, 300, 1000, 1000, 8000)) }
 
-func nap(meanMs int) { time.Sleep(rand.N(2 * time.Duration(meanMs) * time.Millisecond)) }
+func nap(meanMs int) { time.Sleep(rand.N(2*time.Duration(meanMs)*time.Millisecond + 1)) }
+
+// rest is the pause between a client's calls.
+func rest(meanMs int) { nap(int(float64(meanMs) * *pace)) }
 
 func loop(clients, pauseMs int, call func()) {
 	for range clients {
 		workers.Go(func() {
-			for ; !isStopping.Load(); nap(pauseMs) {
+			for ; !isStopping.Load(); rest(pauseMs) {
 				call()
 			}
 		})

@@ -63,12 +63,46 @@ func forgeWatches(db string, change func(b *Batch)) forgery {
 	}
 }
 
+// forgeTrees falsifies the long records of one kind of watcher.
+func forgeTrees(mode int, change func(heard []Heard) []Heard) forgery {
+	return func(r *Record) {
+		for _, t := range r.Trees {
+			for _, w := range t.Watchers {
+				if w.Mode == mode && len(w.Heard) > 20 {
+					w.Heard = change(w.Heard)
+				}
+			}
+		}
+	}
+}
+
+// tellEvents has each event of a kind come so many times, but for those at the very beginning.
+func tellEvents(kind, times int) func([]Heard) []Heard {
+	return func(heard []Heard) (forged []Heard) {
+		for i, it := range heard {
+			if i > 10 && it.Event != nil && it.Event.Kind == kind {
+				forged = append(forged, slices.Repeat([]Heard{it}, times)...)
+			} else {
+				forged = append(forged, it)
+			}
+		}
+		return forged
+	}
+}
+
+// readAgain gives the first answer once more, halfway through.
+func readAgain(heard []Heard) []Heard {
+	again, middle := heard[slices.IndexFunc(heard, func(it Heard) bool { return it.Read != nil })], len(heard)/2
+	again.Sent, again.At = heard[middle].At, heard[middle].At
+	return slices.Insert(heard, middle, again)
+}
+
 func delay(o *Op)   { o.Start, o.End = o.Start+3*second, o.End+3*second }
 func advance(o *Op) { o.Start, o.End = o.Start-3*second, o.End-3*second }
 
 // stale gives the same answer to a call that is made later.
 func stale(_ *Record, o *Op) bool {
-	if len(o.Rows)+len(o.Found) == 0 || o.Revision != 0 {
+	if len(o.Rows)+len(o.Found) == 0 {
 		return false
 	}
 	delay(o)
@@ -147,8 +181,13 @@ var forgeries = map[string]struct {
 			r.TableHistory[i].TimeMs -= 300
 		}
 	}},
-	"table: a watch's gap":    {"feeds", "gap", forgeWatches("table", func(b *Batch) { b.Rows = nil })},
-	"table: a watch's repeat": {"feeds", "repeat", forgeWatches("table", func(b *Batch) { b.Rows = append(b.Rows, b.Rows...) })},
+	"table: half a transaction": {"transactions", "table", forgeOps("table", "write", OK, func(r *Record, o *Op) bool {
+		return when(o.PartOf != 0, func() { neverApplied(r, o) })
+	})},
+	"table: a token that a failed write shut out": {"fencing", "lower", forgeOps("table", "write", Unmet, func(_ *Record, o *Op) bool { o.Token = 1 << 40; return true })},
+	"table: a time that is behind":                {"times", "behind", forgeOps("table", "write", OK, func(_ *Record, o *Op) bool { delay(o); return true })},
+	"table: a watch's gap":                        {"feeds", "gap", forgeWatches("table", func(b *Batch) { b.Rows = nil })},
+	"table: a watch's repeat":                     {"feeds", "repeat", forgeWatches("table", func(b *Batch) { b.Rows = append(b.Rows, b.Rows...) })},
 	"table: a quota refuses a delete": {"quotas", "delete", forgeOps("table", "write", OK, func(_ *Record, o *Op) bool {
 		return when(len(o.Mutations) == 1 && o.Mutations[0].Kind == "delete", func() { o.IsOverQuota = true })
 	})},
@@ -233,12 +272,18 @@ var forgeries = map[string]struct {
 	"kv: a range lacks a key": {"linearizable", "its revision", forgeOps("kv", "range", OK, func(_ *Record, o *Op) bool {
 		return when(len(o.Rows) > 1, func() { o.Rows = o.Rows[1:] })
 	})},
-	"kv: a refused write":  {"refusals", "kv", forgeOps("kv", "write", OK, told(Refused))},
-	"kv: a lost write":     {"saved", "kv", forgeOps("kv", "write", OK, neverApplied)},
-	"kv: an early lease":   {"leases", "early", forgeAll("kv", "lease", func(o *Op) { o.AliveUntil += 5 * second })},
-	"kv: a watch's gap":    {"kv-watches", "gap", forgeWatches("kv", func(b *Batch) { b.Rows, b.IsSynced = nil, false })},
-	"kv: early progress":   {"kv-watches", "progress", forgeWatches("kv", func(b *Batch) { b.IsSynced, b.Revision = true, b.Revision+100 })},
-	"kv: an early restore": {"restores", "kv", forgeRestored("kv", "range", delay)},
+	"kv: a refused write": {"refusals", "kv", forgeOps("kv", "write", OK, told(Refused))},
+	"kv: a lost write":    {"saved", "kv", forgeOps("kv", "write", OK, neverApplied)},
+	"kv: the wrong branch": {"writes", "kv", forgeOps("kv", "write", OK, func(_ *Record, o *Op) bool {
+		return when(o.kvRequest().GetRequestTxn() != nil, func() { o.Counts[0] ^= 1 })
+	})},
+	"kv: a key outlives its revocation": {"linearizable", "kv: no order", forgeAll("kv", "lease", func(o *Op) { o.AliveUntil, o.ClosedAt = 0, o.Start })},
+	"kv: a wrong previous value":        {"kv-watches", "previous", forgeWatches("kv", func(b *Batch) { copy(b.Previous, b.Rows) })},
+	"kv: a missing previous value":      {"kv-watches", "previous", forgeWatches("kv", func(b *Batch) { clear(b.Previous) })},
+	"kv: an early lease":                {"leases", "early", forgeAll("kv", "lease", func(o *Op) { o.AliveUntil += 5 * second })},
+	"kv: a watch's gap":                 {"kv-watches", "gap", forgeWatches("kv", func(b *Batch) { b.Rows, b.IsSynced = nil, false })},
+	"kv: early progress":                {"kv-watches", "progress", forgeWatches("kv", func(b *Batch) { b.Rows, b.IsSynced, b.Revision = nil, true, b.Revision+100 })},
+	"kv: an early restore":              {"restores", "kv", forgeRestored("kv", "range", delay)},
 
 	"zk: a stale read":    {"linearizable", "zk: no order", forgeOps("zk", "get", OK, stale)},
 	"zk: a refused write": {"refusals", "zk", forgeOps("zk", "get", OK, func(r *Record, o *Op) bool { return told(Refused)(r, r.byID()[o.Rows[0].Writer]) })},
@@ -253,6 +298,12 @@ var forgeries = map[string]struct {
 	})},
 	"zk: a half-ended session": {"sessions", "half ended", forgeAll("zk", "get", func(o *Op) { o.Children /= 2 })},
 	"zk: an early restore":     {"restores", "zk", forgeRestored("zk", "get", delay)},
+
+	"tree: a lost event":                      {"tree-watches", "gap", forgeTrees(recursiveMode, tellEvents(nodeCreated, 0))},
+	"tree: a repeated event":                  {"tree-watches", "repeat", forgeTrees(persistentMode, tellEvents(childrenChanged, 2))},
+	"tree: a one-time watch that is silent":   {"tree-watches", "before its one-time watch", forgeTrees(oneTimeMode, tellEvents(dataChanged, 0))},
+	"tree: a one-time watch that fires twice": {"tree-watches", "no watch", forgeTrees(oneTimeMode, tellEvents(nodeCreated, 2))},
+	"tree: a stale read":                      {"tree-watches", "stale", forgeTrees(oneTimeMode, readAgain)},
 }
 
 func TestTheGoodRecordPasses(t *testing.T) {

@@ -7,6 +7,7 @@ require (
 	go.etcd.io/etcd/client/v3 v3.7.5
 	go.uber.org/zap v1.27.1
 	google.golang.org/grpc v1.86.0
+	google.golang.org/protobuf v1.36.12
 	stratum.example/stratum v0.0.0
 )
 
@@ -23,7 +24,6 @@ require (
 	golang.org/x/text v0.44.0 // indirect
 	google.golang.org/genproto/googleapis/api v0.0.0-20260921155816-b14227669459 // indirect
 	google.golang.org/genproto/googleapis/rpc v0.0.0-20260921155816-b14227669459 // indirect
-	google.golang.org/protobuf v1.36.12 // indirect
 )
 
 replace stratum.example/stratum => ../../../clients/go

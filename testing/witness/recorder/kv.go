@@ -1,6 +1,6 @@
 package main
 
-// Clients of the etcd store: writes, reads of the present and the past, watches, leases and locks.
+// Clients of the etcd store: writes, reads of the present and the past, leases and locks.
 
 import (
 	"context"
@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -20,28 +19,23 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 )
 
-const (
-	kvKeys, leasedKeys, kvKeysEnd = 30, 50, 99 // The keys with leases begin at the second.
-	serializable                  = -1
-)
+const kvKeys, kvKeysEnd = 20, 32 // Only leases' holders write those in between.
 
-var followedRevision, lastRevision atomic.Int64
+var (
+	firstRevision                  int64 // Of the record.
+	followedRevision, lastRevision atomic.Int64
+)
 
 func anyEtcd(o *Op) *grpc.ClientConn { return pick(gatewayNodes, o).etcdConn }
 func anyKV(o *Op) pb.KVClient        { return pb.NewKVClient(anyEtcd(o)) }
 func anyLeases(o *Op) pb.LeaseClient { return pb.NewLeaseClient(anyEtcd(o)) }
-func kvKey(n int64) string           { return fmt.Sprintf("k%02d", n) }
-
-// idIn is 0 for any other text.
-func idIn(text string) int64 {
-	id, _ := strconv.ParseInt(strings.TrimSpace(text), 10, 64)
-	return id
-}
+func kvKey(n int) []byte             { return fmt.Appendf(nil, "k%02d", n) }
 
 func kvRow(k *mvccpb.KeyValue) Row {
-	return Row{Partition: "kv", Key: string(k.Key), Writer: idIn(string(k.Value)), Created: k.CreateRevision, Puts: k.Version, Version: uint64(k.ModRevision), Lease: k.Lease}
+	return Row{Partition: "kv", Key: string(k.Key), Writer: writerOf(string(k.Value)), Created: k.CreateRevision, Puts: k.Version, Version: uint64(k.ModRevision), Lease: k.Lease}
 }
 
 func etcdClient() *clientv3.Client {
@@ -54,12 +48,94 @@ func etcdClient() *clientv3.Client {
 	return client
 }
 
-func kvDone(o *Op, header *pb.ResponseHeader, err error) error {
-	defer done(o)
-	if err == nil {
-		if o.Version = uint64(header.Revision); o.Outcome == Unknown {
-			o.Outcome = OK
+// recentRevision may have been compacted.
+func recentRevision() int64 { return max(firstRevision, lastRevision.Load()-rand.Int64N(500)) }
+
+// drawSpan gives one key or a range, within these.
+func drawSpan(from, to, keysMax int) (key, end []byte) {
+	n := from + rand.IntN(to-from)
+	if oneIn(2) {
+		return kvKey(n), nil
+	}
+	return kvKey(n), kvKey(min(to, n+1+rand.IntN(keysMax)))
+}
+
+func rangeStep(request *pb.RangeRequest) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: request}}
+}
+
+func drawRange() *pb.RangeRequest {
+	request := &pb.RangeRequest{Limit: oneOf[int64](0, 0, 2), CountOnly: oneIn(10), KeysOnly: oneIn(10)}
+	if request.Key, request.RangeEnd = drawSpan(0, kvKeysEnd, kvKeysEnd); oneIn(5) {
+		request.SortOrder = pb.RangeRequest_DESCEND
+	}
+	return request
+}
+
+func (o *Op) drawPut(from, to int) *pb.RequestOp {
+	put := &pb.PutRequest{Key: kvKey(from + rand.IntN(to-from)), Value: []byte(valueOf(o.ID)), PrevKv: oneIn(2), Lease: o.Session}
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}}
+}
+
+func (o *Op) drawDelete(from, to int) *pb.RequestOp {
+	request := &pb.DeleteRangeRequest{PrevKv: oneIn(2)}
+	request.Key, request.RangeEnd = drawSpan(from, to, 3)
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: request}}
+}
+
+// drawTxn writes no key twice. A branch that writes has a put, which names its writer.
+func (o *Op) drawTxn(from, to int) *pb.RequestOp {
+	txn, middle := &pb.TxnRequest{}, (from+to)/2
+	for range rand.IntN(3) {
+		test := &pb.Compare{Key: kvKey(rand.IntN(kvKeys)), Result: rand.N(pb.Compare_NOT_EQUAL + 1), TargetUnion: &pb.Compare_Version{Version: rand.Int64N(4)}}
+		if oneIn(2) {
+			test.Target, test.TargetUnion = pb.Compare_MOD, &pb.Compare_ModRevision{ModRevision: lastRevision.Load() - rand.Int64N(20)}
 		}
+		txn.Compare = append(txn.Compare, test)
+	}
+	drawBranch := func() (steps []*pb.RequestOp) {
+		if !oneIn(4) {
+			if steps = append(steps, o.drawPut(from, middle)); to-from == kvKeys && oneIn(3) {
+				steps = append(steps, o.drawTxn(middle, to))
+			} else if oneIn(2) {
+				steps = append(steps, o.drawDelete(middle, to))
+			}
+		}
+		for range rand.IntN(3) {
+			steps = append(steps, rangeStep(drawRange()))
+		}
+		rand.Shuffle(len(steps), func(i, k int) { steps[i], steps[k] = steps[k], steps[i] })
+		return steps
+	}
+	txn.Success, txn.Failure = drawBranch(), drawBranch()
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: txn}}
+}
+
+func kvCall(kv pb.KVClient, request *pb.RequestOp) (*pb.ResponseOp, *pb.ResponseHeader, error) {
+	switch it := request.Request.(type) {
+	case *pb.RequestOp_RequestRange:
+		answer, err := kv.Range(anyDeadline(), it.RequestRange)
+		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: answer}}, answer.GetHeader(), err
+	case *pb.RequestOp_RequestPut:
+		answer, err := kv.Put(anyDeadline(), it.RequestPut)
+		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponsePut{ResponsePut: answer}}, answer.GetHeader(), err
+	case *pb.RequestOp_RequestDeleteRange:
+		answer, err := kv.DeleteRange(anyDeadline(), it.RequestDeleteRange)
+		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: answer}}, answer.GetHeader(), err
+	}
+	answer, err := kv.Txn(anyDeadline(), request.GetRequestTxn())
+	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseTxn{ResponseTxn: answer}}, answer.GetHeader(), err
+}
+
+// kvSend records the request whole, and all that its answer has.
+func kvSend(o *Op, request *pb.RequestOp) (err error) {
+	defer done(o)
+	o.Request, err = proto.Marshal(request)
+	must(err)
+	answer, header, err := kvCall(anyKV(o), request)
+	if o.End = now(); err == nil {
+		o.Outcome, o.Version = OK, uint64(header.Revision)
+		o.noteKVAnswer(answer)
 		lastRevision.Store(header.Revision)
 		return nil
 	}
@@ -72,52 +148,18 @@ func kvDone(o *Op, header *pb.ResponseHeader, err error) error {
 	return err
 }
 
-func kvPut(key string, lease int64) (*Op, error) {
+func kvWrite() {
 	o := begin("kv", "write")
-	o.Session, o.Mutations = lease, []Mutation{{Key: key, Kind: "put", IfVersion: none}}
-	answer, err := anyKV(o).Put(anyDeadline(), &pb.PutRequest{Key: []byte(key), Value: fmt.Append(nil, o.ID), Lease: lease})
-	return o, kvDone(o, answer.GetHeader(), err)
+	kvSend(o, oneOf(o.drawPut, o.drawPut, o.drawDelete, o.drawTxn, o.drawTxn)(0, kvKeys))
 }
 
-func kvTxn() {
-	o, txn := begin("kv", "write"), &pb.TxnRequest{}
-	for i, n := range rand.Perm(kvKeys)[:1+rand.IntN(3)] {
-		m := Mutation{Key: kvKey(int64(n)), Kind: "put", IfVersion: none}
-		step := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(m.Key), Value: fmt.Append(nil, o.ID)}}}
-		if i > 0 && oneIn(2) {
-			m.Kind, step.Request = "delete", &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: []byte(m.Key)}}
-		}
-		if oneIn(4) {
-			version, _ := lastVersions.LoadOrStore(m.Key, int64(0))
-			m.IfVersion = version.(int64)
-			txn.Compare = append(txn.Compare, &pb.Compare{Key: []byte(m.Key), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: m.IfVersion}})
-		}
-		o.Mutations, txn.Success = append(o.Mutations, m), append(txn.Success, step)
-	}
-	answer, err := anyKV(o).Txn(anyDeadline(), txn)
-	if err == nil && !answer.Succeeded {
-		o.Outcome = Unmet
-	}
-	kvDone(o, answer.GetHeader(), err)
+func kvRead() {
+	request := drawRange()
+	request.Serializable, request.Revision = oneIn(6), oneOf(0, 0, 0, recentRevision()-1)
+	kvSend(begin("kv", "range"), rangeStep(request))
 }
 
-func kvRange(from, to, revision int64) ([]Row, error) {
-	o := begin("kv", "range")
-	o.From, o.To, o.Revision = from, to, revision
-	request := &pb.RangeRequest{Key: []byte(kvKey(from)), RangeEnd: []byte(kvKey(to)), Revision: max(revision, 0), Serializable: revision == serializable}
-	if to == from+1 {
-		request.RangeEnd = nil
-	}
-	answer, err := anyKV(o).Range(anyDeadline(), request)
-	for _, k := range answer.GetKvs() {
-		if o.Rows = append(o.Rows, kvRow(k)); revision == 0 {
-			lastVersions.Store(string(k.Key), k.ModRevision)
-		}
-	}
-	return o.Rows, kvDone(o, answer.GetHeader(), err)
-}
-
-// kvLease gives a lease one key, renews it through any nodes, and then leaves it.
+// kvLease gives a lease some keys, renews it through any nodes, and then revokes or leaves it.
 func kvLease() {
 	life := begin("kv", "lease")
 	granted, err := anyLeases(life).LeaseGrant(anyDeadline(), &pb.LeaseGrantRequest{TTL: 3})
@@ -125,17 +167,43 @@ func kvLease() {
 		return
 	}
 	life.Outcome, life.Session, life.AliveUntil = OK, granted.ID, life.Start+granted.TTL*second
-	kvPut(fmt.Sprint(kvKey(leasedKeys), "-", life.ID), granted.ID)
-	for left := rand.IntN(8); left > 0 && !isStopping.Load(); left-- {
-		nap(1500)
-		sent := now()
-		if stream, err := anyLeases(life).LeaseKeepAlive(within(2000)); err == nil && stream.Send(&pb.LeaseKeepAliveRequest{ID: granted.ID}) == nil {
-			if renewed, err := stream.Recv(); err == nil && renewed.TTL > 0 {
-				life.AliveUntil = sent + renewed.TTL*second
-			}
+	for left := 1 + rand.IntN(12); left > 0 && !isStopping.Load(); left-- {
+		if isGone := oneOf(life.attachKey, life.askTTL, life.renew, life.renew)(); isGone {
+			expect("leases", now() >= life.AliveUntil, "a lease is called gone within its TTL", life)
+		}
+		nap(oneOf(100, 600, 1400))
+	}
+	if oneIn(3) {
+		life.AliveUntil = min(life.AliveUntil, now())
+		if _, err := anyLeases(life).LeaseRevoke(anyDeadline(), &pb.LeaseRevokeRequest{ID: life.Session}); err == nil {
+			life.ClosedAt = now()
 		}
 	}
 	done(life)
+}
+
+func (life *Op) attachKey() (isGone bool) {
+	o := begin("kv", "write")
+	o.Session = life.Session
+	return status.Code(kvSend(o, o.drawPut(oneOf(0, kvKeys, kvKeys), kvKeysEnd))) == codes.NotFound
+}
+
+func (life *Op) askTTL() (isGone bool) {
+	answer, _ := anyLeases(life).LeaseTimeToLive(within(1000), &pb.LeaseTimeToLiveRequest{ID: life.Session})
+	return answer.GetTTL() == -1
+}
+
+func (life *Op) renew() (isGone bool) {
+	sent := now()
+	stream, err := anyLeases(life).LeaseKeepAlive(within(2000))
+	if err != nil || stream.Send(&pb.LeaseKeepAliveRequest{ID: life.Session}) != nil {
+		return false
+	}
+	renewed, err := stream.Recv()
+	if renewed.GetTTL() > 0 {
+		life.AliveUntil = sent + renewed.TTL*second
+	}
+	return err == nil && renewed.TTL <= 0
 }
 
 // kvLock asks the Lock service with one lease until it has the lock, giving calls up at random. While it holds that, its key must be the first.
@@ -165,102 +233,49 @@ func kvLock() {
 	})
 }
 
-func kvEvents(response clientv3.WatchResponse) (rows []Row) {
-	for _, event := range response.Events {
-		row := kvRow(event.Kv)
-		row.Change = RowChange(event.Type)
-		rows = append(rows, row)
+func kvCompact() {
+	const revisionsKept = 1500
+	if revision := followedRevision.Load() - revisionsKept; revision > 1 {
+		o := begin("kv", "compact")
+		o.Version = uint64(revision)
+		_, err := anyKV(o).Compact(within(2000), &pb.CompactionRequest{Revision: revision})
+		doneReading(o, err)
 	}
+}
+
+func readKV() (rows []Row) {
+	insist("read the etcd store", func() error {
+		o := begin("kv", "range")
+		err := kvSend(o, rangeStep(&pb.RangeRequest{Key: kvKey(0), RangeEnd: kvKey(kvKeysEnd)}))
+		rows = o.Rows
+		return err
+	})
 	return rows
 }
 
-func kvWatchBriefly(client *clientv3.Client, firstRevision int64) {
-	w := &Watch{DB: "kv", Start: now(), From: oneOf(0, max(firstRevision, lastRevision.Load()-rand.Int64N(500)))}
-	ctx, cancel := context.WithCancel(within(500 + rand.IntN(12000)))
-	go func() {
-		for ; ctx.Err() == nil && !isStopping.Load(); nap(300) {
-			client.RequestProgress(ctx)
-		}
-		cancel()
-	}()
-	for response := range client.Watch(ctx, "k", clientv3.WithPrefix(), clientv3.WithRev(w.From), clientv3.WithProgressNotify(), clientv3.WithCreatedNotify()) {
-		if response.Err() != nil {
-			expect("kv-watches", response.CompactRevision != 0 || ctx.Err() != nil, "an etcd watch was ended", response.Err())
-			break
-		}
-		w.Batches = append(w.Batches, Batch{At: now(), Revision: response.Header.Revision, IsSynced: response.IsProgressNotify(), Rows: kvEvents(response)})
-	}
-	keep(w)
-}
-
-// kvWatchOnce watches from now on, and never resumes.
-func kvWatchOnce() {
-	w := &Watch{DB: "kv", Via: "one stream", Start: now()}
-	stream, err := pb.NewWatchClient(anyEtcd(nil)).Watch(within(1000))
-	if err == nil {
-		err = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k"), RangeEnd: []byte("l")}}})
-	}
-	for err == nil {
-		var response *pb.WatchResponse
-		if response, err = stream.Recv(); err != nil || response.Canceled {
-			break
-		}
-		w.Batches = append(w.Batches, Batch{At: now(), Revision: response.Header.Revision, Rows: kvEvents(clientv3.WatchResponse{Events: response.Events})})
-	}
-	keep(w)
-}
-
-// kvHistory watches all keys, so that no revision may be missing, and returns the changes of those that the record knows.
-func kvHistory(ctx context.Context) (history []Row) {
-	for response := range etcdClient().Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(followedRevision.Load()+1)) {
-		expect("kv-watches", response.Err() == nil || ctx.Err() != nil, "an etcd watch was ended", response.Err())
-		for i, row := range kvEvents(response) {
-			gap := int64(row.Version) - followedRevision.Swap(int64(row.Version))
-			if expect("kv-watches", gap == 1 || gap == 0 && i > 0, "a watch of all keys skips, repeats or parts a revision", row, gap); row.Key[0] == 'k' {
-				history = append(history, row)
-			}
-		}
-	}
-	return history
-}
-
-func readKV() {
-	insist("read the etcd store", func() error { _, err := kvRange(0, kvKeysEnd, 0); return err })
-}
-
 func startKV() (readBack func()) {
-	const revisionsKept = 1500
 	readKV()
 	followedRevision.Store(lastRevision.Load())
-	firstRevision := lastRevision.Load() + 1
+	firstRevision = lastRevision.Load() + 1
 	ctx, cancel := context.WithCancel(context.Background())
 	history := make(chan []Row)
 	go func() { history <- kvHistory(ctx) }()
-	loop(2, 40, func() { kvPut(kvKey(rand.Int64N(kvKeys)), 0) })
-	loop(4, 40, kvTxn)
-	loop(10, 40, func() {
-		from := rand.Int64N(kvKeys)
-		kvRange(from, oneOf(from+1, from+1, from+5, kvKeysEnd), oneOf(0, 0, 0, 0, serializable, max(1, lastRevision.Load()-rand.Int64N(500))))
-	})
-	loop(2, 100, kvWatchOnce)
+	loop(8, 40, kvWrite)
+	loop(10, 40, kvRead)
 	loop(12, 100, kvLease)
 	loop(8, 30, kvLock)
+	loop(4, 100, kvWatchOnOneStream)
 	for range 4 {
 		client := etcdClient()
-		loop(1, 100, func() { kvWatchBriefly(client, firstRevision) })
+		loop(1, 100, func() { kvWatchBriefly(client) })
 	}
-	loop(1, 2000, func() {
-		if revision := followedRevision.Load() - revisionsKept; revision > 1 {
-			anyKV(nil).Compact(within(2000), &pb.CompactionRequest{Revision: revision})
-		}
-	})
+	loop(1, 2000, kvCompact)
 	return func() {
 		expect("leases", eventually(func() bool {
-			rows, err := kvRange(0, kvKeysEnd, 0)
-			return err == nil && !slices.ContainsFunc(rows, func(row Row) bool { return row.Lease != 0 })
+			return !slices.ContainsFunc(readKV(), func(row Row) bool { return row.Lease != 0 })
 		}), "a lease never ends")
 		var last *Op
-		insist("write the last key", func() (err error) { last, err = kvPut(kvKey(0), 0); return err })
+		insist("write the last key", func() error { last = begin("kv", "write"); return kvSend(last, last.drawPut(0, 1)) })
 		expect("service", eventually(func() bool { return followedRevision.Load() >= int64(last.Version) }), "an etcd watch is stuck")
 		cancel()
 		record.KVHistory = <-history

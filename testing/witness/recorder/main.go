@@ -19,10 +19,16 @@ const usage = `usage: recorder [OPTION...] COMMAND
 `
 
 var (
-	certs    = flag.String("certs", "", "the folder of certificates, if the cluster has TLS")
-	gateways = flag.String("gateways", "", "the nodes that ZooKeeper's and etcd's clients call, with commas (default: all)")
-	withBulk = flag.Bool("bulk", false, "add much data, and commands that take many steps")
-	suffix   = flag.String("suffix", "", "read only tables, which were restored under names that end in this")
+	certs       = flag.String("certs", "", "the folder of certificates, if the cluster has TLS")
+	gateways    = flag.String("gateways", "", "the nodes that ZooKeeper's and etcd's clients call, with commas (default: all)")
+	withBulk    = flag.Bool("bulk", false, "add much data, and commands that take many steps")
+	portShift   = flag.Int("port-shift", 0, "call the named instances whose ports are so much above the first ones'")
+	pace        = flag.Float64("pace", 1, "multiplies the clients' pauses")
+	isUpgrading = flag.Bool("upgrading", false, "keep back the clients that the last release would fail, until it is told of the upgrade")
+	withKnown   = flag.Bool("known-issues", false, "add the requests behind known issues")
+	mayRefuse   = flag.Bool("may-refuse", false, "quotas or full disks may refuse a ZooKeeper write between two that are taken")
+	wrongClocks = flag.Bool("wrong-clocks", false, "some nodes' clocks may be wrong, so a write's time may be far behind")
+	suffix      = flag.String("suffix", "", "read only tables, which were restored under names that end in this")
 )
 
 func main() {
@@ -64,10 +70,18 @@ func runLoad() {
 	if *withBulk {
 		startBulk()
 	}
+	if *withKnown {
+		startKnownIssues()
+	}
+	startLatest := func() { startTableLives(); startTrees() }
+	if record.HasWrongClocks = *wrongClocks; !*isUpgrading {
+		startLatest()
+	}
 	fmt.Println("loading")
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); fmt.Println(lines.Text()) {
 		if lines.Text() == "upgraded" {
 			record.UpgradedAt = now()
+			startLatest()
 		} else {
 			awaitService()
 		}
@@ -100,9 +114,8 @@ func addRestored(original *Record, momentMs int64) {
 		readKV()
 		readZooKeeper()
 		expectNewVersions(original)
-	} else {
-		takeOldVersions(original)
 	}
+	takeOldVersions(original)
 	// A point's label is up to 2 s later than its instant. And a point that has a write has all that was acknowledged before that was sent.
 	earliest, latest, byID := momentMs*1000-labelLag, momentMs*1000+labelLead, original.byID()
 	for _, o := range record.Ops {

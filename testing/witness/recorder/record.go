@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -79,14 +80,17 @@ type Op struct {
 	RetryOf        int64 // The answered write that this sends again.
 	IsOverQuota    bool  // Some try was refused for that.
 
-	Revision int64 // Which one an etcd read asked for, or `serializable`.
+	PartOf int64 // The write to another partition that is in one transaction with this.
+
+	Request []byte  // etcd's RequestOp.
+	Counts  []int64 // All that its answer has beside the rows.
 
 	Session    int64 // Or the lease.
 	AliveUntil int64
 	IfVersion  int64 // Of a ZooKeeper write, or `none`.
 	WatchedAt  int64 // The version from which the session had a watch that had not fired, or `none`.
 	SettledAt  int64 // When a later request of an unanswered write's session was answered.
-	ClosedAt   int64
+	ClosedAt   int64 // When the session was known to be closed, or the lease revoked.
 	Children   int64
 
 	Parts  []Part
@@ -100,14 +104,17 @@ type Op struct {
 type Batch struct {
 	Asked, At int64
 	Rows      []Row
-	IsSynced  bool // In etcd, a notice of progress.
+	Previous  []Row // In etcd, what each row replaced, if that was asked for.
+	IsSynced  bool  // In etcd, a notice of progress.
 	Revision  int64
 }
 
 // Watch is all that one watcher heard, through any number of nodes.
 type Watch struct {
 	DB, Partition, Via string
-	WithRows           bool
+	WithRows           bool   // In etcd, with previous values.
+	Key, End           []byte // etcd's range.
+	Omits              []RowChange
 	Start, From        int64
 	Batches            []Batch
 }
@@ -119,6 +126,7 @@ type Finding struct{ Check, What, Evidence string }
 type Record struct {
 	Ops     []*Op
 	Watches []*Watch
+	Trees   []*Tree
 	// The histories come from watches, which are themselves checked against the writes.
 	TableHistory, KVHistory []Row
 	AccountHistory          []Posting
@@ -126,7 +134,8 @@ type Record struct {
 	Compared map[string]int
 	Findings []Finding
 	// Sessions from before an upgrade was final have the bugs of the last release.
-	UpgradedAt int64
+	UpgradedAt     int64
+	HasWrongClocks bool
 }
 
 var (
@@ -162,11 +171,13 @@ func doneReading(o *Op, err error) error {
 	return err
 }
 
-func keep(w *Watch) {
+func withRecord(change func()) {
 	recordLock.Lock()
 	defer recordLock.Unlock()
-	record.Watches = append(record.Watches, w)
+	change()
 }
+
+func keep(w *Watch) { withRecord(func() { record.Watches = append(record.Watches, w) }) }
 
 // expect judges an answer at once.
 func expect(check string, isRight bool, what string, evidence ...any) bool {
@@ -192,13 +203,16 @@ func newFinding(check, what string, evidence []any) Finding {
 // describe leaves out the fields that are not set.
 func (o *Op) describe() (text string) {
 	for field, value := range reflect.ValueOf(*o).Fields() {
-		if !value.IsZero() {
+		if field.Name == "Request" && o.Request != nil {
+			text += fmt.Sprintf("Request:%v ", strings.Join(strings.Fields(o.kvRequest().String()), " "))
+		} else if !value.IsZero() {
 			text += fmt.Sprintf("%s:%+v ", field.Name, value)
 		}
 	}
 	return text
 }
 
+func (o *Op) isAnswered() bool { return o.Outcome != Unknown && o.Outcome != Refused }
 func (o *Op) isRestored() bool { return o.Via == "restore" }
 
 func load(path string) (*Record, error) {

@@ -8,10 +8,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"stratum.example/stratum"
@@ -29,7 +29,10 @@ func anyPartition() string         { return partitionName(min(rand.IntN(partitio
 func integer(n int64) *pb.Value    { return &pb.Value{Kind: &pb.Value_Integer{Integer: n}} }
 func keyOf(p, sort string) *pb.Key { return &pb.Key{Partition: []byte(p), Sort: []byte(sort)} }
 
-func anyTables(o *Op) pb.TableStoreClient { return pb.NewTableStoreClient(pick(nodes, o).tableConn) }
+func anyTables(o *Op) pb.TableStoreClient {
+	n := pick(nodes, o)
+	return pb.NewTableStoreClient(oneOf[grpc.ClientConnInterface](n.tableConn, n.pipeline))
+}
 
 func tableRow(r *pb.Row) Row {
 	column := func(name string) int64 { return r.Columns[name].GetInteger() }
@@ -120,53 +123,6 @@ func writeRequest(o *Op) *pb.WriteRequest {
 	return request
 }
 
-// session gives writes their IDs, and retries them by hand.
-type session struct {
-	token    []byte
-	requests uint64
-}
-
-// nextID is nil if no session can be opened. The last `window` requests may be sent again.
-func (s *session) nextID(window uint64) *pb.WriteId {
-	if s.token == nil {
-		opened, err := anyTables(nil).OpenSession(within(1000), &pb.OpenSessionRequest{})
-		if err != nil {
-			return nil
-		}
-		s.token, s.requests = opened.Session, 0
-	}
-	s.requests++
-	return &pb.WriteId{Session: s.token, Request: s.requests, SettledBelow: max(s.requests, window) - window}
-}
-
-// send repeats a try while that can help, and records the op. A try that is answered sets the outcome.
-func (s *session) send(o *Op, tries int, try func() error) {
-	defer done(o)
-	isInDoubt := false
-	for end := time.Now().Add(hangTime); tries > 0; tries-- {
-		err := try()
-		if err == nil {
-			return
-		}
-		code := status.Code(err)
-		o.Err, o.IsOverQuota = err.Error(), o.IsOverQuota || strings.Contains(err.Error(), "quota")
-		isFinal := slices.Contains([]codes.Code{codes.FailedPrecondition, codes.Aborted, codes.InvalidArgument, codes.NotFound, codes.PermissionDenied, codes.Unimplemented}, code)
-		isRefused := errors.Is(err, errFromNode) && (isFinal || code == codes.Unavailable || code == codes.ResourceExhausted)
-		if isInDoubt = isInDoubt || !isRefused; code == codes.FailedPrecondition {
-			s.token = nil
-		}
-		if isFinal || !expect("service", time.Now().Before(end), "a write gets no answer", o) {
-			break
-		}
-		if tries > 5 {
-			nap(30)
-		}
-	}
-	if !isInDoubt {
-		o.Outcome = Refused
-	}
-}
-
 // grpcWriter now and then sends an answered write again, much later.
 func grpcWriter() func() {
 	const window = 300
@@ -177,7 +133,7 @@ func grpcWriter() func() {
 	var s session
 	var earlier []sent
 	write := func(o *Op, request *pb.WriteRequest, tries int) {
-		s.send(o, tries, func() error {
+		s.send(o, tries, func(o *Op) error {
 			answer, err := anyTables(o).Write(anyDeadline(), request)
 			if err == nil {
 				if o.Outcome, o.Version, o.Rows = OK, answer.Version, tableRows(answer.Rows...); !answer.Applied {
@@ -207,9 +163,43 @@ func grpcWriter() func() {
 		o := drawWrite()
 		request := writeRequest(o)
 		request.Id = id
-		if write(o, request, tries); id != nil && (o.Outcome == OK || o.Outcome == Unmet) {
+		if write(o, request, tries); id != nil && o.isAnswered() {
 			earlier = append(earlier[max(0, len(earlier)-window*2/3):], sent{o.ID, request})
 		}
+	}
+}
+
+// transactRows joins two writes in one transaction. Each is recorded by itself, and has a put that names it.
+func transactRows(s *session) {
+	id, parts := s.nextID(0), []*Op{drawWrite(), drawWrite()}
+	first, other := parts[0], parts[1]
+	if id == nil || first.Partition == other.Partition {
+		return
+	}
+	other.PartOf, other.Token = first.ID, first.Token
+	request := &pb.TransactRequest{Id: id, Fence: writeRequest(first).Fence}
+	for _, o := range parts {
+		o.Mutations[0].Kind = "put"
+		request.Parts = append(request.Parts, &pb.Part{Table: tableName(), Mutations: writeRequest(o).Mutations})
+	}
+	whole := begin("table", "transaction")
+	whole.Token = first.Token
+	s.send(whole, oneOf(1, 5), func(o *Op) error {
+		answer, err := anyTables(o).Transact(anyDeadline(), request)
+		if err == nil && !answer.Applied {
+			o.Outcome, o.Failed = Unmet, int(answer.FailedPart)
+		} else if err == nil {
+			o.Outcome, o.Versions = OK, []uint64{answer.Results[0].Version, answer.Results[1].Version}
+		}
+		return err
+	})
+	for i, o := range parts {
+		if o.End, o.Via, o.Outcome = whole.End, whole.Via, whole.Outcome; o.Outcome == OK {
+			o.Version = whole.Versions[i]
+		} else if o.Outcome == Unmet && i != whole.Failed {
+			o.Outcome = Refused
+		}
+		done(o)
 	}
 }
 
@@ -248,10 +238,27 @@ func goClientWrite(t *stratum.Table) {
 	done(o)
 }
 
-func getRow(t *stratum.Table) {
+func drawGet() *Op {
 	o := begin("table", "scan")
 	o.Partition, o.From = anyPartition(), rand.Int64N(sortKeys)
 	o.To = o.From + 1
+	return o
+}
+
+func getBatch() {
+	gets, request := []*Op{drawGet(), drawGet(), drawGet(), drawGet()}, &pb.BatchGetRequest{Table: tableName()}
+	for _, o := range gets {
+		request.Keys = append(request.Keys, keyOf(o.Partition, sortKey(o.From)))
+	}
+	answer, _ := anyTables(gets[0]).BatchGet(anyDeadline(), request)
+	for i, result := range answer.GetResults() {
+		gets[i].Rows = tableRows(result.Row)
+		doneReading(gets[i], nil)
+	}
+}
+
+func getRow(t *stratum.Table) {
+	o := drawGet()
 	if !oneIn(3) {
 		answer, err := anyTables(o).Get(anyDeadline(), &pb.GetRequest{Table: tableName(), Key: keyOf(o.Partition, sortKey(o.From))})
 		o.Rows = tableRows(answer.GetRow())
@@ -383,10 +390,14 @@ func watchThroughout(ctx context.Context, t *stratum.Table) {
 	keep(w)
 }
 
+func makeTable(name string) *stratum.Table {
+	insist("create a table", func() error { _, err := goClient.CreateTable(within(9000), name, 0); return err })
+	return goClient.Table(name)
+}
+
 // createTable returns a cursor from before its first write.
 func createTable(name string) (*stratum.Table, []byte) {
-	t, request := goClient.Table(name), &pb.WatchRequest{Table: name}
-	insist("create a table", func() error { _, err := goClient.CreateTable(within(9000), name, 0); return err })
+	t, request := makeTable(name), &pb.WatchRequest{Table: name}
 	insist("give it a feed", func() error { return t.ConfigureFeed(within(9000), time.Hour) })
 	followFeed(request, func(*pb.WatchResponse, int64) bool { return true })
 	return t, request.Cursor
@@ -409,6 +420,11 @@ func startTable() (readBack func()) {
 	for range 8 {
 		loop(1, 30, grpcWriter())
 	}
+	for range 4 {
+		s := &session{}
+		loop(1, 40, func() { transactRows(s) })
+	}
+	loop(1, 60, getBatch)
 	loop(6, 30, func() { goClientWrite(t) })
 	loop(10, 30, func() { getRow(t) })
 	loop(6, 30, func() { scanPartition(anyPartition()) })
@@ -434,30 +450,40 @@ func startTable() (readBack func()) {
 	}
 }
 
-// The rows of a restored table have new versions. Their columns say which they had.
+// takeOldVersions finds by their columns which versions restored rows had. All rows of a restored table have new ones.
+// In a restored cluster only those have whose transaction was under way, and their TTLs begin anew.
 func takeOldVersions(original *Record) {
-	versions := map[Row]uint64{}
+	byColumns := func(row Row) Row {
+		row.Version, row.ExpiresMs = 0, min(row.ExpiresMs, 1)
+		return row
+	}
+	highest, oldRows := original.highestVersion(), map[Row]Row{}
 	for _, change := range original.TableHistory {
-		row := change.stored()
-		row.Version = 0
-		versions[row] = change.Version
+		oldRows[byColumns(change.stored())] = change.stored()
 	}
 	for _, o := range record.Ops {
 		for i, row := range o.Rows {
-			row.Version = 0
-			o.Rows[i].Version = versions[row]
+			if old, ok := oldRows[byColumns(row)]; ok && o.DB == "table" && (*suffix != "" || row.Version > highest) {
+				// A TTL may end later than it did, and no sooner.
+				old.ExpiresMs = min(old.ExpiresMs, row.ExpiresMs)
+				o.Rows[i] = old
+			}
 		}
 	}
 }
 
-// A restored cluster must take writes in every partition, and give out no version again.
-func expectNewVersions(original *Record) {
-	var highest uint64
-	for _, row := range original.TableHistory {
+func (r *Record) highestVersion() (highest uint64) {
+	for _, row := range r.TableHistory {
 		highest = max(highest, row.Version)
 	}
+	return highest
+}
+
+// A restored cluster must take writes in every partition, and give out no version again.
+func expectNewVersions(original *Record) {
+	highest := original.highestVersion()
 	for n := range partitions {
-		put := writeRequest(&Op{Partition: partitionName(n), Mutations: []Mutation{{Key: sortKey(0), Kind: "put", IfVersion: none}}})
+		put := putRequest(tableName(), partitionName(n), nil, 1)
 		insist("write after a restore", func() error {
 			answer, err := anyTables(nil).Write(within(5000), put)
 			if err == nil {

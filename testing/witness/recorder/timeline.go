@@ -71,14 +71,6 @@ func (t *timeline) at(version uint64) int {
 	return sort.Search(len(t.steps), func(i int) bool { return t.steps[i].version > version }) - 1
 }
 
-// firstFrom is the first version that a step has, from this one on.
-func (t *timeline) firstFrom(version uint64) uint64 {
-	if i := t.at(version-1) + 1; i < len(t.steps) {
-		return t.steps[i].version
-	}
-	return uint64(never)
-}
-
 // propagate passes each bound on to the steps that it binds too.
 func (t *timeline) propagate() {
 	for i := 1; i < len(t.steps); i++ {
@@ -99,15 +91,27 @@ func (t *timeline) window(start, end int64) (first, last int) {
 // lessons are what reads tell of the bounds. They are applied together, since a search needs the bounds in order.
 type lessons []func()
 
-// shows says whether some state in that time fits. What follows from that is added to `learnt`, unless that is nil.
-func (t *timeline) shows(start, end int64, why any, learnt *lessons, fits func(*step) bool) bool {
-	first, last := t.window(start, end)
+func (all lessons) apply() {
+	for _, learn := range all {
+		learn()
+	}
+}
+
+// narrow leaves out the steps at both ends that do not fit.
+func (t *timeline) narrow(first, last int, fits func(*step) bool) (int, int) {
 	for first <= last && !fits(t.steps[first]) {
 		first++
 	}
 	for first <= last && !fits(t.steps[last]) {
 		last--
 	}
+	return first, last
+}
+
+// shows says whether some state in that time fits. What follows from that is added to `learnt`, unless that is nil.
+func (t *timeline) shows(start, end int64, why any, learnt *lessons, fits func(*step) bool) bool {
+	first, last := t.window(start, end)
+	first, last = t.narrow(first, last, fits)
 	if first <= last && learnt != nil {
 		*learnt = append(*learnt, func() {
 			if first > 0 {

@@ -41,27 +41,23 @@ func (z *zkSession) get(o *Op, setsWatch bool) zkCall {
 		if !zkAnswered(o, code) {
 			return
 		}
-		row := reply.takeStat(Row{Partition: o.Partition, Writer: idIn(reply.takeText())})
+		row := reply.takeRow(Row{Partition: o.Partition, Writer: writerOf(reply.takeText())})
 		o.Rows, o.Children = []Row{row}, row.Children
 		lastVersions.Store(o.Partition, int64(row.Version))
-		if version, ok := z.armed[o.Partition]; ok {
+		if version, ok := z.armed[oneTimeWatch{dataWatch, o.Partition}]; ok {
 			o.WatchedAt = int64(version)
 		} else if setsWatch {
-			z.armed[o.Partition] = row.Version
+			z.armed[oneTimeWatch{dataWatch, o.Partition}] = row.Version
 		}
 	}}
 }
 
 func (z *zkSession) set(o *Op) zkCall {
-	data := fmt.Sprint(o.ID)
-	if oneIn(40) {
-		data += strings.Repeat(" ", 70_000) // Large writes take another queue.
-	}
-	return zkCall{opSetData, jute{}.text(o.Partition).text(data).int(int(o.IfVersion)), func(code int, reply jute) {
+	return zkCall{opSetData, jute{}.text(o.Partition).text(valueOf(o.ID)).int(int(o.IfVersion)), func(code int, reply jute) {
 		if zkAnswered(o, code) {
-			row := reply.takeStat(Row{Partition: o.Partition, Writer: o.ID})
+			row := reply.takeRow(Row{Partition: o.Partition, Writer: o.ID})
 			o.Rows, o.Children = []Row{row}, row.Children
-			if version, ok := z.armed[o.Partition]; ok {
+			if version, ok := z.armed[oneTimeWatch{dataWatch, o.Partition}]; ok {
 				o.WatchedAt = int64(version)
 			}
 		}
@@ -211,12 +207,9 @@ func zkCrowd(parent string) {
 	}
 	z.disconnect()
 	looker := &zkSession{}
-	defer func() { looker.disconnect() }()
+	defer looker.disconnect()
 	expect("sessions", eventually(func() bool {
-		if nap(200); looker.isExpired {
-			looker = &zkSession{}
-		}
-		if !looker.connect() {
+		if nap(200); !looker.connectOrRenew() {
 			return false
 		}
 		listing := looker.begin("list", parent)
@@ -302,7 +295,7 @@ func zkMirror(z *zkSession, pauseMs int, drawPaths func() []string) {
 		return zkCall{opExists, jute{}.text(path).flag(false), func(code int, reply jute) {
 			var row Row
 			if code == 0 {
-				row = reply.takeStat(row)
+				row = reply.takeRow(row)
 			} else if code != errNoNode {
 				return
 			}
@@ -344,10 +337,7 @@ func (z *zkSession) addWatches() bool {
 func readZooKeeper() {
 	for n, z := 0, (&zkSession{}); n < registers; n++ {
 		insist("read the namespace", func() error {
-			if z.isExpired {
-				z = &zkSession{}
-			}
-			if !z.connect() {
+			if !z.connectOrRenew() {
 				return errors.New("no connection")
 			}
 			o := z.begin("get", register(n))

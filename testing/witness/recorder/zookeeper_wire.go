@@ -7,23 +7,28 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"io"
+	"maps"
 	"net"
 	"time"
 )
 
 const (
 	opCreate, opDelete, opExists, opGetData, opSetData, opGetChildren = 1, 2, 3, 4, 5, 8
-	opPing, opMulti, opSetWatches, opSetWatches2, opAddWatch, opClose = 11, 14, 101, 105, 106, -11
+	opPing, opGetChildren2, opMulti, opCreateTTL, opMultiRead         = 11, 12, 14, 21, 22
+	opSetWatches, opSetWatches2, opAddWatch, opClose                  = 101, 105, 106, -11
 
 	xidEvent, xidPing, xidSetWatches = -1, -2, -8
 
-	errConnectionLoss, errTimeout, errNoNode, errBadVersion  = -4, -7, -101, -103
-	errNodeExists, errExpired, errSessionMoved, errOverQuota = -110, -112, -118, -125
+	errConnectionLoss, errTimeout, errNoNode, errBadVersion               = -4, -7, -101, -103
+	errNodeExists, errNotEmpty, errExpired, errSessionMoved, errOverQuota = -110, -111, -112, -118, -125
 
-	persistent, ephemeral = 0, 1
-	anyVersion            = -1
-	childrenChanged       = 4
-	sessionTimeoutMs      = 6000
+	persistent, ephemeral, sequential, withTTL             = 0, 1, 2, 5
+	nodeCreated, nodeDeleted, dataChanged, childrenChanged = 1, 2, 3, 4
+	dataWatch, absenceWatch, childWatch                    = 0, 1, 2
+	persistentMode, recursiveMode, oneTimeMode             = 0, 1, 2
+
+	anyVersion       = -1
+	sessionTimeoutMs = 6000
 )
 
 // jute is ZooKeeper's encoding.
@@ -70,14 +75,34 @@ func (b *jute) takeTexts() (list []string) {
 	return list
 }
 
-func (b *jute) takeStat(row Row) Row {
-	b.takeLong() // czxid
-	row.Zxid = b.takeLong()
-	b.take(16) // ctime, mtime
-	row.Version = uint64(b.takeInt())
-	b.take(20) // cversion, aversion, owner, length
-	row.Children = int64(b.takeInt())
+// Stat is what a reply tells of a node beside its data.
+type Stat struct {
+	Made, Changed, ChildrenChanged  int64 // zxids
+	ChangedMs                       int64
+	Version, ChildVersion, Children int
+}
+
+func (b *jute) takeStat() (s Stat) {
+	s.Made, s.Changed, _, s.ChangedMs = b.takeLong(), b.takeLong(), b.takeLong(), b.takeLong()
+	s.Version, s.ChildVersion = b.takeInt(), b.takeInt()
+	b.take(16) // aversion, owner, length
+	s.Children, s.ChildrenChanged = b.takeInt(), b.takeLong()
+	return s
+}
+
+func (b *jute) takeRow(row Row) Row {
+	stat := b.takeStat()
+	row.Zxid, row.Version, row.Children = stat.Changed, uint64(stat.Version), int64(stat.Children)
 	return row
+}
+
+type oneTimeWatch struct {
+	kind int
+	path string
+}
+
+func (w oneTimeWatch) isFiredBy(e TreeEvent) bool {
+	return e.Path == w.path && (e.Kind == nodeDeleted || (e.Kind == childrenChanged) == (w.kind == childWatch))
 }
 
 // multiError is 0 if all steps took effect.
@@ -97,7 +122,7 @@ type zkSession struct {
 	xid       int
 	isExpired bool
 
-	armed                           map[string]uint64 // One-time watches that have not fired, and the versions at which they were set.
+	armed                           map[oneTimeWatch]uint64 // One-time watches that have not fired, and the versions at which they were set.
 	persistentPaths, recursivePaths []string
 	onEvent                         func(kind int, path string)
 }
@@ -147,7 +172,7 @@ func (z *zkSession) connect() bool {
 	}
 	z.conn, z.in, z.via = conn, bufio.NewReader(conn), n.ID
 	if z.id == 0 {
-		z.password, z.armed = string(make([]byte, 16)), map[string]uint64{}
+		z.password, z.armed = string(make([]byte, 16)), map[oneTimeWatch]uint64{}
 	}
 	conn.Write(jute{}.frame(jute{}.int(0).long(z.zxid).int(sessionTimeoutMs).long(z.id).text(z.password)))
 	welcome, err := z.receive(oneOf(1500*time.Millisecond, 1500*time.Millisecond, 5*time.Second))
@@ -159,20 +184,30 @@ func (z *zkSession) connect() bool {
 		z.disconnect()
 		return false
 	}
+	if z.id != 0 {
+		z.restoreWatches()
+	}
 	z.id, z.password = welcome.takeLong(), welcome.takeText()
-	z.restoreWatches()
 	return true
 }
 
-func (z *zkSession) restoreWatches() {
-	var armed []string
-	for path := range z.armed {
-		armed = append(armed, path)
+// connectOrRenew begins another session if this one has expired.
+func (z *zkSession) connectOrRenew() bool {
+	if z.isExpired {
+		*z = zkSession{}
 	}
-	oneTime := jute{}.long(z.zxid).texts(armed).texts(nil).texts(nil)
+	return z.connect()
+}
+
+func (z *zkSession) restoreWatches() {
+	var paths [3][]string
+	for watch := range z.armed {
+		paths[watch.kind] = append(paths[watch.kind], watch.path)
+	}
+	oneTime := jute{}.long(z.zxid).texts(paths[dataWatch]).texts(paths[absenceWatch]).texts(paths[childWatch])
 	if z.persistentPaths != nil || z.recursivePaths != nil {
 		z.conn.Write(jute{}.frame(append(jute{}.int(xidSetWatches).int(opSetWatches2), oneTime.texts(z.persistentPaths).texts(z.recursivePaths)...)))
-	} else if armed != nil {
+	} else if len(z.armed) > 0 {
 		z.conn.Write(jute{}.frame(append(jute{}.int(xidSetWatches).int(opSetWatches), oneTime...)))
 	}
 }
@@ -196,7 +231,8 @@ func (z *zkSession) pipeline(wait time.Duration, calls ...zkCall) bool {
 		xid, zxid, code := reply.takeInt(), reply.takeLong(), reply.takeInt()
 		if xid == xidEvent {
 			kind, _, path := reply.takeInt(), reply.takeInt(), reply.takeText()
-			if delete(z.armed, path); z.onEvent != nil {
+			maps.DeleteFunc(z.armed, func(watch oneTimeWatch, _ uint64) bool { return watch.isFiredBy(TreeEvent{kind, path}) })
+			if z.onEvent != nil {
 				z.onEvent(kind, path)
 			}
 			continue

@@ -35,3 +35,4 @@ Measurements and checks of earlier builds. [The benchmarks](../../docs/benchmark
 - [The floors of speed at e705ede9](floors-at-e705ede9.md), plain and guided, in turn with 97c10ed1
 - [Catching up, a table's restore and a flood's neighbour](floods-and-a-restore-at-9a19a819.md), at 9a19a819
 - [The other goals](other-goals.md), each with its command and its last run
+- [Overlapping faults](overlapping-faults-at-06c95cc3.md), at 06c95cc3

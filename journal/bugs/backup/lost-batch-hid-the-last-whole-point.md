@@ -7,8 +7,10 @@ Found by its author, while looking for siblings of a bug on the customer's list.
 Points were found by listing, and only the loss of the newest batch showed. Numbers prove nothing, since each new taker skips some.
 
 ## Fix
-From format 9 each point names the one that was stored before it. Wherever two listed batches are not consecutive, the search for the latest point reads that number.
+From format 9 a taker notes each gap that it leaves, as the name of an empty object. The search for the latest point fails at any other gap.
 It also tries the numbers in `points-head` and `printed`, which is all that an archive of 0.8.0 has. So such an archive can still hide a loss.
+
+My first fix gave each point a field with the number before it. `upgraded_backup` then failed: 0.8.0 reads the newest batch for its rights, so it could no longer restore its own points.
 
 ## Test
 `lost_batch_restores_older_cluster`.

@@ -53,6 +53,8 @@ pub struct Ownership {
     first_admitted: Option<DatasetId>,
     /// It is about to be dropped, and takes no proposer's command. A recovery or a restore opens it again.
     pub is_closed: bool,
+    /// The datasets for which a [configuration is due](crate::DueConfiguration). From format 9 on.
+    pub(crate) outdated: BTreeSet<DatasetId>,
 }
 
 pub(crate) static UNDIVIDED: Ownership = Ownership {
@@ -62,12 +64,14 @@ pub(crate) static UNDIVIDED: Ownership = Ownership {
     dropped: BTreeMap::new(),
     first_admitted: None,
     is_closed: false,
+    outdated: BTreeSet::new(),
 };
 
 impl Ownership {
     /// What a child shard starts with, when this one gives it `slices`.
     pub fn for_child(&self, slices: Vec<Slice>) -> Self {
-        Self { inherited: Some(slices), dropped: self.dropped.clone(), ..Self::default() }
+        let (dropped, outdated) = (self.dropped.clone(), self.outdated.clone());
+        Self { inherited: Some(slices), dropped, outdated, ..Self::default() }
     }
 
     /// What lets a child shard have a part of a dataset that was made after its fork. `None` if that
@@ -112,6 +116,11 @@ impl Ownership {
     /// work out a place.
     pub fn is_undivided(&self) -> bool {
         self.inherited.is_none() && self.ceded.is_empty() && self.dropped.is_empty()
+    }
+
+    /// Whether a loss has left it without some dataset's settings or drop, which it has yet to apply.
+    pub fn is_outdated(&self) -> bool {
+        !self.outdated.is_empty()
     }
 
     /// Whether it was born of a split.

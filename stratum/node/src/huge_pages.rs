@@ -1,5 +1,5 @@
 //! Huge pages speed up a node that holds much, and treble the memory of one that holds little. So a
-//! node starts without them, and takes them up once it has grown.
+//! node starts without them, and takes them up once it has grown, unless it has too many stores.
 //!
 //! They also shorten a failover. The kernel unmaps a killed process before it closes its sockets, which
 //! takes over 100 ms for each gigabyte of small pages.
@@ -23,10 +23,8 @@ pub fn forgo() {
 }
 
 /// Takes the node's [size](private_bytes).
-pub(super) fn take_up_if_grown(bytes: usize) {
-    if bytes > SMALL_BYTES_MAX {
-        let _ = disable_transparent_huge_pages(false);
-    }
+pub(super) fn use_if_worthwhile(bytes: usize, has_many_stores: bool) {
+    let _ = disable_transparent_huge_pages(bytes <= SMALL_BYTES_MAX || has_many_stores);
 }
 
 /// Moves into huge pages what the node took before it had them, and what RocksDB has from the C library,

@@ -10,7 +10,7 @@ use stratum_types::LogId;
 
 use super::contents::Span;
 use super::named::{Found, Named};
-use super::points::{Batch, Head, PRINTED, SavedPoint};
+use super::points::{Batch, Head, Link, PRINTED, SavedPoint};
 use super::saved_map::SavedMap;
 use super::unless_lost;
 
@@ -260,14 +260,15 @@ impl PointIndex {
         Ok(None)
     }
 
-    /// Before format 9 no point names the one before it, and only the head and the printed point tell.
+    /// Before format 9 there are no links, and only the head and the printed point tell.
     async fn check_none_is_lost_between(&self, one: Batch, next: Batch) -> Result<(), BackupError> {
         let between = one.last + 1..next.first;
         if between.is_empty() {
             return Ok(());
         }
-        let previous = next.read(&self.vault).await?[0].previous;
-        let known = self.head.batches.iter().map(|it| it.last).chain([previous, self.printed]);
+        let previous = Link::point_before(&Link::list(&self.vault).await?, next);
+        let known =
+            self.head.batches.iter().map(|it| it.last).chain(previous).chain([self.printed]);
         match known.filter(|number| between.contains(number)).max() {
             Some(number) => Err(BackupError::Incomplete(format!("point {number}"))),
             None => Ok(()),

@@ -3,6 +3,7 @@
 //! ```text
 //! points/FIRST-LAST-FROM-UNTIL-GAP-COMPLETE   a Batch of points
 //! points-head                                 the last two batches, so that a loss shows
+//! points-links/FIRST-PREVIOUS                 a Link, so that the loss of an earlier batch shows
 //! maps/NUMBER                                 the map of that point, and of later ones that name it
 //! printed                                     the last point that `backup wait` has found whole
 //! ```
@@ -13,13 +14,14 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use stratum_layers::points::Cut;
-use stratum_services::backup::{BackupError, Catalogs, End, Vault};
+use stratum_services::backup::{BackupError, Catalogs, End, Vault, delete_all};
 use stratum_stack::{Mark, WallTime};
 use stratum_types::LogId;
 
 use super::unless_lost;
 
 const FOLDER: &str = "points";
+const LINKS: &str = "points-links";
 const HEAD: &str = "points-head";
 pub(super) const PRINTED: &str = "printed";
 const READS_AT_ONCE: usize = 32;
@@ -36,8 +38,6 @@ pub struct SavedPoint {
     pub(super) map: u64,
     /// For each shard of the map. There is none if nothing is known of it.
     pub(super) cuts: BTreeMap<LogId, Option<Cut>>,
-    /// The number of the one that was stored before it, so that a loss shows. It is zero before format 9.
-    pub(super) previous: u64,
 }
 
 /// Names some consecutive points, whose labels grow.
@@ -51,6 +51,14 @@ pub(super) struct Batch {
     pub gap: Duration,
     /// How many have no shard behind.
     pub complete: u64,
+}
+
+/// Names the point that was stored before a batch. From an archive's first link on, a batch with none
+/// follows on by its numbers. It is no field of a point, which the last release could then not read.
+#[derive(Clone, Copy)]
+pub(super) struct Link {
+    pub first: u64,
+    pub previous: u64,
 }
 
 /// Oldest first.
@@ -130,6 +138,31 @@ impl Batch {
     pub fn name(self) -> String {
         let gap = self.gap.as_millis() as u64;
         Vault::name(FOLDER, &[self.first, self.last, self.from.0, self.until.0, gap, self.complete])
+    }
+}
+
+impl Link {
+    /// By their batches.
+    pub async fn list(vault: &Vault) -> Result<Vec<Self>, BackupError> {
+        let names = vault.list(LINKS).await?.into_iter();
+        Ok(names.map(|[first, previous]| Self { first, previous }).collect())
+    }
+
+    /// The number of the point before `batch`, unless that batch is from before format 9.
+    pub fn point_before(links: &[Self], batch: Batch) -> Option<u64> {
+        let link = links.iter().rfind(|it| it.first <= batch.first)?;
+        Some(if link.first == batch.first { link.previous } else { batch.first - 1 })
+    }
+
+    /// Keeps the last that is not after the `oldest` batch, since it speaks for those that follow.
+    pub async fn delete_before(vault: &Vault, oldest: Batch) -> Result<(), BackupError> {
+        let mut links = Self::list(vault).await?;
+        links.retain(|it| it.first <= oldest.first);
+        delete_all(vault, links.into_iter().rev().skip(1).map(Self::name).collect()).await
+    }
+
+    pub fn name(self) -> String {
+        Vault::name(LINKS, &[self.first, self.previous])
     }
 }
 

@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 
 use super::StorePoint;
 use super::point::Taken;
-use crate::backup::points::{Batch, Head, SavedPoint};
+use crate::backup::points::{Batch, Head, Link, SavedPoint};
 use crate::backup::saved_map::{Rights, SavedMap};
 use crate::backup::{Backups, unless_lost};
 
@@ -87,6 +87,7 @@ struct Writer {
     last: Option<SavedPoint>,
     /// That of the last point, even if it is lost.
     last_number: u64,
+    has_link: bool,
     last_map: Option<(u64, SavedMap)>,
     /// The highest so far. The MetaStore may have gone back to before that.
     token_floor: Option<TokenFloor>,
@@ -96,6 +97,7 @@ struct Writer {
 
 enum Object {
     Map(u64, Box<SavedMap>),
+    Link(Link),
     Points(Batch, Vec<SavedPoint>),
 }
 
@@ -168,6 +170,7 @@ impl Backups {
         while let Some(object) = writer.unwritten.front() {
             match object {
                 Object::Map(number, map) => map.write(vault, *number).await?,
+                Object::Link(link) => vault.put(&link.name(), &()).await?,
                 Object::Points(batch, points) => {
                     batch.write(vault, points).await?;
                     writer.head = writer.head.followed_by(*batch);
@@ -213,15 +216,22 @@ impl Writer {
                     taken.layout.saved(&taken.unborn, rights.clone()),
                 );
             }
-            let point = self.saved(taken, format);
-            self.last_number = point.number;
+            let point = self.saved(taken);
             (self.last, previous) = (Some(point.clone()), Some(taken));
             points.push(point);
         }
         for points in
             points.chunk_by(|one, next| one.label < next.label && next.label - one.label <= gap)
         {
-            self.unwritten.push_back(Object::Points(Batch::of(points, gap), points.to_vec()));
+            let batch = Batch::of(points, gap);
+            let previous = std::mem::replace(&mut self.last_number, batch.last);
+            if format.has(Feature::PointsAreChained)
+                && (!self.has_link || batch.first != previous + 1)
+            {
+                self.unwritten.push_back(Object::Link(Link { first: batch.first, previous }));
+                self.has_link = true;
+            }
+            self.unwritten.push_back(Object::Points(batch, points.to_vec()));
         }
     }
 
@@ -235,11 +245,7 @@ impl Writer {
     }
 
     /// A shard that is behind is no further behind than it was in the last point.
-    fn saved(
-        &self,
-        Taken { number, label, layout, cuts, .. }: &Taken,
-        format: Format,
-    ) -> SavedPoint {
+    fn saved(&self, Taken { number, label, layout, cuts, .. }: &Taken) -> SavedPoint {
         let last_label = self.last.as_ref().map_or(WallTime(0), |last| last.label);
         let label = if last_label - *label <= LABEL_DISORDER_MAX {
             WallTime(label.0.max(last_label.0 + 1))
@@ -263,7 +269,6 @@ impl Writer {
             label,
             map: self.last_map.as_ref().expect("it was just followed").0,
             cuts,
-            previous: if format.has(Feature::PointsAreChained) { self.last_number } else { 0 },
         }
     }
 }

@@ -169,6 +169,11 @@ impl<P: Protocol> Subscriptions<P> {
         held.map(|((_, topic), _)| topic.clone()).collect()
     }
 
+    /// What a mailbox's subscriptions take.
+    pub fn bytes_of(&self, mailbox: &Mailbox<P>) -> usize {
+        self.subscribers.get(&mailbox.number).map_or(0, |it| it.charge.bytes())
+    }
+
     /// How many mailboxes have a subscription, and about how many topics have one.
     pub fn subscribers_and_topics(&self) -> (usize, usize) {
         (self.subscribers.values().filter(|it| !it.held.is_empty()).count(), self.index.topics())

@@ -51,6 +51,10 @@ impl Frontend {
 impl Upstream for Gateways {
     type Responder = Stream;
 
+    fn payers(&self) -> &Payers {
+        &self.payers
+    }
+
     fn can_resume(&self, _: u64) -> bool {
         true
     }
@@ -223,6 +227,10 @@ impl Responder for Stream {
             self.send_part(lane, answer, batch);
         }
         Ok(())
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.follower.held_bytes()
     }
 
     /// A write could be repeated too, but its first answer may be forgotten by then.

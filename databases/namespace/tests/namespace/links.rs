@@ -300,3 +300,18 @@ fn a_multi_under_long_acls_disconnects_nobody_but_its_watcher() {
         assert_eq!(moves(cluster), 0);
     });
 }
+
+#[test]
+fn a_gateways_subscriptions_count_in_its_replicas_budget_for_as_long_as_they_last() {
+    simulate(async |cluster, _| {
+        let (mut client, budget) = (cluster.client(2).await, &cluster.replicas_budgets[1]);
+        let paths = Vec::from_iter((0..5000).map(|number| format!("/{number}")));
+        let absent = Vec::from_iter(paths.iter().map(String::as_str));
+        client.ok(set_watches(client.session.last_seen, &[], &absent, &[])).await;
+        cluster.sim.sleep(SECOND).await;
+        assert!(budget.bytes() > 2_000_000, "{}", budget.bytes());
+        drop(client);
+        cluster.sim.sleep(SECOND).await;
+        assert_eq!(budget.bytes(), 0);
+    });
+}

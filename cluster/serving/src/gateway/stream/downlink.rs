@@ -12,6 +12,7 @@ use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use stratum_access::Charge;
 use stratum_host::{Connection, Host, Instant};
 use stratum_net::Message;
 use stratum_stack::{Database, Handle, Readiness};
@@ -21,6 +22,7 @@ use tokio::sync::mpsc;
 use super::delay::{Delay, Motive, SAMPLE_INTERVAL, SAMPLE_WAIT_MAX, SLOW};
 use super::offers::{Inquiry, IsFit, Offer, Rate};
 use super::own_replica::Echo;
+use super::payers::Payers;
 use super::pipe::{BATCH_BYTES, Broken, Header, Parting, Pipe};
 use super::records::records;
 use super::window::RoundTrip;
@@ -41,6 +43,8 @@ const BEATS_KEPT_MAX: usize = 1024;
 /// What a protocol does at a replica for the gateways.
 pub trait Upstream: Send + Sync + 'static {
     type Responder: Responder;
+
+    fn payers(&self) -> &Payers;
 
     /// Whether it could tell a gateway that has heard up to `position` of all that came after.
     fn can_resume(&self, position: u64) -> bool;
@@ -70,6 +74,9 @@ pub trait Responder: Send + 'static {
 
     /// Whether each call that the gateway should not repeat has its answer, in a batch that has been sealed.
     fn is_settled(&self) -> bool;
+
+    /// What it holds for the gateway as a whole, which no client is charged for here.
+    fn held_bytes(&self) -> usize;
 
     /// The gateway is parting, and sends again whatever gets no answer. So only the calls that it could not
     /// repeat need be finished.
@@ -209,8 +216,9 @@ impl<D: Database, U: Upstream> Downlinks<D, U> {
         self.pass_barrier().await.ok_or(Broken)?;
         let (heard, beats, told, buffer) = Default::default();
         let (responder, all) = (self.upstream.clone().open(&opening)?, &*self);
+        let charge = self.upstream.payers().open_shared_charge();
         let mut downlink =
-            Downlink { all, responder, pipe, heard, beats, told, owes_batch: true, buffer };
+            Downlink { all, responder, pipe, heard, beats, told, owes_batch: true, buffer, charge };
         drop(opening);
         loop {
             let beat = downlink.heard.beat;
@@ -236,6 +244,8 @@ struct Downlink<'a, D: Database, U: Upstream> {
     owes_batch: bool,
     /// It is empty between turns.
     buffer: Vec<u8>,
+    /// As of the last beat.
+    charge: Charge,
 }
 
 impl<D: Database, U: Upstream> Downlink<'_, D, U> {
@@ -302,6 +312,7 @@ impl<D: Database, U: Upstream> Downlink<'_, D, U> {
         let shedding = || all.rate.lock().should_shed(now).then_some(Parting::Wanted);
         self.told.parting = all.trouble().or_else(shedding).unwrap_or(Parting::No);
         self.owes_batch = true;
+        self.charge.set(self.pipe.held_bytes() + self.responder.held_bytes());
         let delay = &mut *all.delay.lock();
         let queued = now - self.responder.queued_since().unwrap_or(now);
         let backlog = queued.max(all.replica.replica().write_wait());

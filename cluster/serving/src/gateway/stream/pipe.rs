@@ -128,6 +128,10 @@ impl Pipe {
         self.window.as_ref().and_then(|it| it.round_trip.least()).unwrap_or_default()
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.input.len() + self.parts.len() + self.long_batch.0.len() + self.output.len()
+    }
+
     /// Those since the last call.
     pub fn take_signs(&mut self) -> Signs {
         std::mem::take(&mut self.signs)

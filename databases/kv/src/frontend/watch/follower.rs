@@ -70,6 +70,11 @@ impl Follower {
         });
     }
 
+    /// For its subscriptions. Its mailbox has a bound of its own.
+    pub fn held_bytes(&self) -> usize {
+        self.local.hub.with(|_, all| all.bytes_of(&self.mailbox))
+    }
+
     /// If not, the task is woken when there are.
     pub fn has_news(&self, context: &Context) -> bool {
         self.mailbox.has_news(context)

@@ -165,7 +165,7 @@ mod tests {
     #[test]
     fn an_acl_that_many_changes_share_counts_once() {
         let grant = Grant { id: "x".repeat(BYTES_MAX / 2), ..Grant::to_anyone(0) };
-        let (mut history, acl) = (History::default(), Arc::new(Acl::Listed(vec![grant].into())));
+        let (mut history, acl) = (History::default(), Arc::new(Acl::Listed(vec![grant])));
         for zxid in (5..=7).map(Zxid) {
             history.begin(zxid);
             let notice = Notice { zxid, change: Change::Data, path: "/".into(), acl: acl.clone() };

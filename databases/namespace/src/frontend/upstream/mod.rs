@@ -63,6 +63,10 @@ impl From<Hangup> for Broken {
 impl Upstream for Gateways {
     type Responder = Stream;
 
+    fn payers(&self) -> &Payers {
+        &self.payers
+    }
+
     fn can_resume(&self, position: u64) -> bool {
         position == 0 || self.frontend.hub.can_resume(Zxid(position.cast_signed()))
     }
@@ -159,6 +163,12 @@ impl Responder for Stream {
             && contents.delegates.is_empty()
             && contents.questions.is_empty()
             && !contents.writer.owes_restrictions()
+    }
+
+    fn held_bytes(&self) -> usize {
+        let topics =
+            self.frontend.hub.with_gateways(|_, _, all| all.bytes_of(&self.outbox.notices));
+        topics + self.queue.bytes() + self.outbox.lock().batch.len()
     }
 
     fn wind_down(&mut self) {

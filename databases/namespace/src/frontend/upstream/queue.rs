@@ -35,6 +35,7 @@ pub(super) struct Queue {
     batches: VecDeque<Queued>,
     /// Encoded [`Call`]s that are past their barriers, and older than all of those.
     waiting: ByTurns<Bytes>,
+    waiting_bytes: usize,
     /// Of the replies that it has put in the next batch. Nothing else takes their room.
     reply_bytes: usize,
 }
@@ -73,7 +74,11 @@ impl Queue {
     }
 
     pub fn forget(&mut self, channel: u64) {
-        self.waiting.remove(channel).for_each(drop);
+        self.waiting_bytes -= self.waiting.remove(channel).map(|it| it.len()).sum::<usize>();
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.waiting_bytes + self.batches.iter().map(|it| it.batch.len()).sum::<usize>()
     }
 
     pub fn note_sealed(&mut self) {
@@ -154,6 +159,7 @@ impl Stream {
                 let lane = Lane::new(Caller::decode(call.caller)?.client, record.channel);
                 // A copy, since one call may wait far longer than the rest of its batch.
                 self.queue.waiting.push(lane, Bytes::copy_from_slice(record.body));
+                self.queue.waiting_bytes += record.body.len();
             }
         }
         Ok(())
@@ -170,6 +176,7 @@ impl Stream {
             && let Some((lane, body)) = self.queue.waiting.pop()
         {
             *allowance -= 1;
+            self.queue.waiting_bytes -= body.len();
             let bytes = self.serve_call(&mut reading, lane.channel, &Call::decode(&body)?)?;
             self.queue.waiting.spend(lane, bytes);
         }

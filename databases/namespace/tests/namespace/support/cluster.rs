@@ -87,6 +87,7 @@ pub struct Cluster {
     pub shard: TestShard,
     /// Of the nodes or gateways that clients call.
     pub budgets: Vec<Budget>,
+    pub replicas_budgets: Vec<Budget>,
     route: Route,
     _frontends: Vec<Task>,
 }
@@ -163,7 +164,7 @@ impl Cluster {
         limits: MemoryLimits,
     ) -> Self {
         let (shard, mut frontends) = (TestShard::start(sim, NODES, stack).await, Vec::new());
-        let mut budgets = Vec::new();
+        let (mut budgets, mut replicas_budgets) = (Vec::new(), Vec::new());
         for node in 1..=NODES {
             let handle = shard.database::<Namespace>(node);
             let host = handle.host().clone();
@@ -171,6 +172,7 @@ impl Cluster {
             let mut entrance = Entrance::from(listener);
             entrance.budget = Budget::new(limits);
             budgets.push(entrance.budget.clone());
+            replicas_budgets.push(entrance.budget.clone());
             if route == Route::ByGateway {
                 budgets[node as usize - 1] = Budget::new(limits);
                 let budget = budgets[node as usize - 1].clone();
@@ -192,7 +194,7 @@ impl Cluster {
         }
         // Until the nodes have compared their wall clocks, log time stands still.
         sim.sleep(Duration::from_secs(1)).await;
-        Self { sim: sim.clone(), shard, budgets, route, _frontends: frontends }
+        Self { sim: sim.clone(), shard, budgets, replicas_budgets, route, _frontends: frontends }
     }
 
     pub async fn client(&self, node: u32) -> Client {

@@ -175,6 +175,22 @@ features! {
         UnfinishedDatasets,
     }
     Ninth {
+        /// Each restore point names the one that was stored before it.
+        PointsAreChained,
+        /// While a backup runs, an instance's log is closed to writes and saved before it is dropped.
+        InstancesCloseBeforeDrops,
+        /// A request ID that a table's caller chose is first claimed at one shard.
+        RequestIdsAreClaimed,
+        /// A transaction's part is tried again, with the others' premises held, before its rejection counts.
+        RejectionsAreConfirmed,
+        /// A look-up's page names its cluster and its table.
+        LookUpPagesAreStamped,
+        /// A shard that went back takes no command for a dataset until it has the map's settings or drop.
+        LossesAwaitSettings,
+        /// A shard's state says when its replicas are next to be compared.
+        AuditsAreScheduled,
+        /// A replica reports the writes that it has proposed, and a shard's load is their sum.
+        LoadByProposers,
     }
 }
 

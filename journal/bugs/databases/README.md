@@ -82,3 +82,10 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A cluster that was wiped and founded again kept its etcd ID](refounded-cluster-kept-its-etcd-id.md)
 - [What a tester found in transactions](first-tries-at-transactions.md)
 - [A notice was judged by the watches of a later time](notices-judged-by-later-watches.md)
+- [A gateway that parted forgot renewals and credit](parting-gateway-forgot-renewals.md)
+- [A replica that was cut off went on giving pongs](cut-off-replica-gave-pongs.md)
+- [One client's large calls stalled a gateway, and ended others' sessions](one-client-filled-the-stream.md)
+- [A gateway stayed with a replica that could not serve it](gateway-stayed-with-a-useless-replica.md)
+- [A far gateway found no replica](far-gateway-found-no-replica.md)
+- [A close behind large reads kept their memory for good](close-behind-large-reads-leaked.md)
+- [One multi under long ACLs disconnected all of a gateway's clients](one-multi-broke-the-stream.md)

@@ -24,3 +24,4 @@
 - [Gateways leave a slow replica](gateways-leave-a-slow-replica.md)
 - [Gateways for etcd's clients](etcd-gateways.md)
 - [Limits that sites raise, and other things that real programs need](what-sites-raise.md)
+- [The gateway's stream takes over TCP's duties](the-streams-duties.md)

@@ -1,0 +1,6 @@
+# A multi no longer empties the replicas' histories
+
+`zk_pongs_outlast_cut_off_replica` needs a gateway that no other replica can resume. It set one node with a long ACL 600 times, which emptied the histories only because
+[they counted that ACL each time](../bugs/databases/one-multi-broke-the-stream.md). With that mended the script passed, but without its scene.
+
+Its multi now sets 600 nodes, each with a long ACL of its own. Its faults, times and verdict are as they were. It fails on 0.8.0.

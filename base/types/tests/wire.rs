@@ -107,3 +107,26 @@ fn a_zero_that_is_very_long_or_endless_does_no_harm() {
     bytes_of(&(Long::default(), 1u8));
     assert!(wire::decode::<Endless>(&[0, 0]).is_err());
 }
+
+#[test]
+fn equal_hash_maps_and_sets_are_equal_bytes() {
+    use std::collections::{HashMap, HashSet};
+
+    type Nested = HashMap<(u8, [u8; 2]), HashSet<Result<u32, String>>>;
+    let make =
+        || -> Nested { (0..20).map(|key| ((key, [0; 2]), (0..300).map(Ok).collect())).collect() };
+    let (value, bytes) = (make(), wire::encode(&make()));
+    assert_eq!(wire::encode(&value), bytes);
+    assert_eq!(wire::decode::<Nested>(&bytes).unwrap(), value);
+}
+
+#[test]
+fn a_collection_whose_order_is_not_random_keeps_it() {
+    use std::collections::{BTreeMap, HashMap};
+    use std::hash::{BuildHasherDefault, DefaultHasher};
+
+    let pairs = || (0..300u32).map(|key| (key, key));
+    assert_eq!(wire::encode(&BTreeMap::from_iter(pairs())), wire::encode(&Vec::from_iter(pairs())));
+    let fixed = HashMap::<_, _, BuildHasherDefault<DefaultHasher>>::from_iter(pairs());
+    assert_eq!(wire::encode(&fixed), wire::encode(&Vec::from_iter(&fixed)));
+}

@@ -1,4 +1,7 @@
 //! `stratum`, with a counter that has bugs. `docs/runbook.md#a-stuck-entry` is the way out.
+//! With `LEDGER` in its environment, it has a bank with other bugs instead.
+
+mod ledger;
 
 use std::hint::black_box;
 use std::process::ExitCode;
@@ -13,6 +16,9 @@ use stratum_layers::batching::Batching;
 use stratum_stack::{Abort, Database, FailureKind, Fault, Layer, Read, Rule, Stack, Txn};
 
 fn main() -> ExitCode {
+    if std::env::var_os("LEDGER").is_some() {
+        return stratum::main(ledger::WithLedger);
+    }
     stratum::main(Faulty { is_mended: std::env::var_os("MENDED").is_some() })
 }
 

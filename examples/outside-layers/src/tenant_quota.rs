@@ -50,15 +50,18 @@ impl Layer for TenantQuota {
     }
 
     fn apply(&self, txn: &mut LayerTxn, allowance: Allowance, rest: Entry) -> Applied {
-        let (Allowance { tenant, bytes_max }, now) = (allowance, txn.now());
+        let (&Allowance { ref tenant, bytes_max }, now) = (&allowance, txn.now());
         let usage = txn.get_value::<Usage>(tenant.as_bytes())?.filter(|usage| now < usage.until);
         let Usage { until, bytes } = usage.unwrap_or(Usage { until: now + DAY, bytes: 0 });
         let total = Cell::new(bytes);
-        let outcome = rest.apply_if(txn, |effect| {
+        let outcome = rest.review::<Self>(txn, &allowance, |effect| {
             let sizes =
                 effect.writes().map(|(key, value)| key.len() + value.map_or(0, |v| v.len()));
-            total.set(bytes + sizes.sum::<usize>() as u64);
-            if total.get() <= bytes_max {
+            let wanted = bytes + sizes.sum::<usize>() as u64;
+            if !effect.is_trial {
+                total.set(wanted);
+            }
+            if wanted <= bytes_max {
                 return Ok(());
             }
             let (database, minutes) = (effect.database, (until - now).as_secs().div_ceil(60));

@@ -65,3 +65,8 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A store stayed locked after a full disk](store-stayed-locked-after-a-full-disk.md)
 - [A comparison of replicas read the cache, and not the disk](audit-read-the-cache.md)
 - [Restarts put the comparison of replicas off for ever](restarts-put-off-the-audit.md)
+- [A skip took half of a transaction that had been answered](skip-took-half-a-transaction.md)
+- [A `HashMap` in a row made all replicas differ, and status said healthy](hash-map-made-replicas-differ.md)
+- [A layer counted transactions that had failed](layer-counted-failed-transactions.md)
+- [A query's bug ended nodes, or condemned sound stores](query-stopped-replicas.md)
+- [An idle watch's cursor was two seconds old when it was sent](idle-cursor-was-old.md)

@@ -11,7 +11,10 @@ use stratum_types::wire;
 
 use crate::replica::{Levels, Ticket};
 use crate::review::{Judgement, Review};
-use crate::{Applied, Database, Effect, Failure, Fault, JobRows, LayerTxn, Skip, Sweep, skip};
+use crate::{
+    Applied, Database, Effect, Failure, Fault, Feature, JobRows, Layer, LayerTxn, Read, Skip,
+    Sweep, skip,
+};
 
 /// The short form of a layer's or a database's name, which begins its headers and its keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -79,18 +82,32 @@ impl<'a> Entry<'a> {
         if self.bytes.is_empty() {
             return Ok(Err(failure));
         }
-        self.apply_under(txn, Judgement::Reject(failure))
+        self.apply_under(txn, Judgement::Reject(failure), None)
     }
 
     /// Like [`apply`](Self::apply), and shows `check` what each command has written, once its
     /// database has accepted it. If `check` fails, the command's writes, events and requests are taken
     /// back, and that is its outcome. Another layer's check may yet fail after this one has passed.
+    /// A layer that keeps a count or a copy of writes needs [`review`](Self::review) instead.
     pub fn apply_if(
         self,
         txn: &mut LayerTxn,
         check: impl Fn(&Effect) -> Result<(), Failure>,
     ) -> Applied {
-        self.apply_under(txn, Judgement::Check(&check))
+        self.apply_under(txn, Judgement::Check(&check), None)
+    }
+
+    /// Like [`apply_if`](Self::apply_if). But a transaction's part that passes its [trial](Effect::is_trial) comes to
+    /// `L`'s `apply` again with `header`, if and when it commits. The layer must then pass it on, and its
+    /// objections are ignored. That may be inside an entry that `L` has wrapped, so hold no lock meanwhile.
+    pub fn review<L: Layer>(
+        self,
+        txn: &mut LayerTxn,
+        header: &L::Header,
+        check: impl Fn(&Effect) -> Result<(), Failure>,
+    ) -> Applied {
+        let header = || wire::encode(&(const { Tag::of(L::NAME) }, header));
+        self.apply_under(txn, Judgement::Check(&check), Some(&header))
     }
 
     /// Gives the outcome that [`apply`](Self::apply) would, and takes the command's writes, events and
@@ -104,17 +121,42 @@ impl<'a> Entry<'a> {
         Addressed(Bytes::copy_from_slice(self.bytes))
     }
 
-    /// Applies a command that was accepted when it was [tried out](Self::try_out), and whose place has been
-    /// held since. If its database rejects it all the same, the entry is stuck.
-    pub fn keep_promise(&self, txn: &mut LayerTxn, command: &Addressed) -> Result<(), Fault> {
-        txn.is_promised = true;
-        let applied = self.revive(command).apply(txn);
-        txn.is_promised = false;
-        applied.map(drop)
+    /// The headers of the layers that [review](Self::review) this command, to be kept with it.
+    pub fn reviewers(&self, txn: &LayerTxn) -> Bytes {
+        let review = self.review.filter(|_| txn.has(Feature::ReviewsFollowCommits));
+        review.map(Review::headers).unwrap_or_default().into()
     }
 
-    fn apply_under(self, txn: &mut LayerTxn, judgement: Judgement) -> Applied {
-        Entry { review: Some(&Review { judgement, below: self.review }), ..self }.apply(txn)
+    /// Applies a command that was accepted when it was [tried out](Self::try_out), and whose place has been
+    /// held since. If its database rejects it all the same, the entry is stuck.
+    pub fn keep_promise(
+        &self,
+        txn: &mut LayerTxn,
+        reviewers: &[u8],
+        command: &Addressed,
+    ) -> Result<(), Fault> {
+        let reviewed =
+            (!reviewers.is_empty()).then(|| Addressed([reviewers, &command.0].concat().into()));
+        let progress = &self.levels.progress;
+        let commands_before = progress.commands_begun();
+        txn.is_promised = true;
+        progress.set_promised(true);
+        let applied = self.revive(reviewed.as_ref().unwrap_or(command)).apply(txn);
+        txn.is_promised = false;
+        let _refused_only_by_a_skip = applied?;
+        progress.set_promised(false);
+        let was_passed_on = progress.commands_begun() > commands_before;
+        assert!(was_passed_on, "a layer holds back a part of a transaction that has committed");
+        Ok(())
+    }
+
+    fn apply_under(
+        self,
+        txn: &mut LayerTxn,
+        judgement: Judgement,
+        header: Option<&dyn Fn() -> Bytes>,
+    ) -> Applied {
+        Entry { review: Some(&Review { judgement, header, below: self.review }), ..self }.apply(txn)
     }
 
     /// What the layers above have made of the entry, or what this one [rewrote](crate::Proposal::rewrite)

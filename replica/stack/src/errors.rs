@@ -75,6 +75,10 @@ pub enum Fault {
     /// bad read or a database's bug looks the same, so if none has any, it tries its own again.
     #[error("{0}")]
     Damaged(String),
+    /// A row was read whole, and is not of the type that was asked for. That fails a query, and nothing else.
+    /// Anywhere else it counts as [damage](Self::Damaged).
+    #[error("{0}")]
+    Undecodable(String),
     /// Its state is known to differ from the other replicas'. It stops, and never uses that again.
     #[error("{0}")]
     Diverged(String),
@@ -109,7 +113,7 @@ impl From<Malformed> for Fault {
         if error.is_newer() {
             return Self::Fatal(format!("a newer build wrote a row ({error}); upgrade this node"));
         }
-        Self::Damaged(error.to_string())
+        Self::Undecodable(error.to_string())
     }
 }
 

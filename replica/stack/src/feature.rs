@@ -175,6 +175,10 @@ features! {
         UnfinishedDatasets,
     }
     Ninth {
+        /// A layer's review is told of a trial, and may see the transaction's part again when it commits.
+        ReviewsFollowCommits,
+        /// A node reports whether a stuck command is a committed transaction's, and whether replicas differ with no majority.
+        ReportsWarnOfLoss,
         /// Each restore point names the one that was stored before it.
         PointsAreChained,
         /// While a backup runs, an instance's log is closed to writes and saved before it is dropped.

@@ -14,8 +14,8 @@ use crate::feed::Feeds;
 use crate::replica::Shared;
 use crate::{
     Answer, Attachment, Attachments, Caller, ClientId, Database, DatasetId, DatasetWide,
-    Description, Failure, Fault, Feature, Feed, Layer, Outcome, Priority, Proposal, Replica,
-    ReplyTo, Tag, View, decode_answer,
+    Description, Failure, FailureKind, Fault, Feature, Feed, Layer, Outcome, Priority, Proposal,
+    Replica, ReplyTo, Tag, View, decode_answer,
 };
 
 /// One database on one replica. Clones share it, and any thread may use it.
@@ -118,6 +118,20 @@ impl<D: Database> Handle<D> {
     pub fn report(&self, fault: Fault) -> Failure {
         self.replica.shared().report(fault.clone());
         fault.into()
+    }
+
+    /// Like [`report`](Self::report), for a client's query. A row that makes no sense to it is most likely the query's
+    /// bug, and every replica has the same one. So only the call fails.
+    pub fn fail_query(&self, fault: Fault) -> Failure {
+        match fault {
+            Fault::Undecodable(why) => FailureKind::Invalid.because(format!(
+                "the query cannot read a row ({why}); if its type is right, run `stratum shard verify`"
+            )),
+            Fault::Fatal(why) => {
+                FailureKind::Unavailable.because(format!("the query cannot read a row here: {why}"))
+            }
+            _ => self.report(fault),
+        }
     }
 
     /// Adds to the replica's [`Load`](crate::Load).

@@ -5,11 +5,16 @@
 //! between like any other failure, and a command that a split has moved is never rejected here: the
 //! other shard may have applied it, or may yet.
 
+use bytes::Bytes;
+
 use crate::{Failure, LayerTxn, Savepoint, Tag};
 
 /// What a command did, before it is final.
 pub struct Effect<'a> {
     pub database: &'static str,
+    /// It is a transaction's part, and is taken back now. A layer may object, but must not count it yet:
+    /// see [`Entry::review`](crate::Entry::review). It is false until the shard has format 9.
+    pub is_trial: bool,
     pub(crate) tag: Tag,
     pub(crate) txn: &'a LayerTxn,
     pub(crate) since: Savepoint,
@@ -32,6 +37,8 @@ pub(crate) enum Judgement<'a> {
 /// One layer's judgement, and those of the layers below it.
 pub(crate) struct Review<'a> {
     pub judgement: Judgement<'a>,
+    /// Gives the layer's tag and header, if it is to see a transaction's part again.
+    pub header: Option<&'a dyn Fn() -> Bytes>,
     pub below: Option<&'a Review<'a>>,
 }
 
@@ -42,6 +49,21 @@ impl Review<'_> {
         match &self.judgement {
             Judgement::Reject(failure) => Err(failure.clone()),
             Judgement::Check(_) => Ok(()),
+        }
+    }
+
+    /// The headers with which a part passes through its layers again, bottom up.
+    pub fn headers(&self) -> Vec<u8> {
+        let mut headers = self.below.map(Review::headers).unwrap_or_default();
+        headers.extend(self.header.into_iter().flat_map(|header| header()));
+        headers
+    }
+
+    /// In place of [`approve`](Self::approve), for a part that was promised. No layer can object any more.
+    pub fn inform(&self, effect: &Effect) {
+        self.below.inspect(|below| below.inform(effect));
+        if let Judgement::Check(check) = &self.judgement {
+            let _too_late = check(effect);
         }
     }
 

@@ -4,12 +4,15 @@
 
 use std::convert::Infallible;
 use std::ops::Deref;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 
 use axum::body::Body;
-use axum::extract::{FromRequestParts, Query};
+use axum::extract::{FromRequestParts, Query, Request, State};
 use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
+use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Extension, Json, Router};
@@ -18,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use stratum_access::Permit;
 use stratum_cluster::Node;
+use stratum_host::Host;
 use stratum_layers::sessions::{SessionId, WriteId};
 use stratum_serving::{Served, Transacted, Transacting};
 use stratum_stack::{Answer, Database, Failure, FailureKind};
@@ -44,8 +48,22 @@ pub async fn serve_http_frontend<D: Database>(
     let (host, secret) = (database.host().clone(), Secret(config.secret.0.as_bytes().into()));
     let routes = routes.route("/sessions", post(open_session::<D>));
     let routes = routes.layer(Extension(database)).layer(Extension(secret));
+    let routes = routes.layer(from_fn_with_state(host.clone(), contain_panic));
     let entrance = listen(node, config, Port::Extension).await?;
     match stratum_frontend::serve_http(host, entrance, routes).await {}
+}
+
+/// A handler's panic fails its request, and no other. It may have proposed something by then.
+async fn contain_panic(State(host): State<Host>, request: Request, next: Next) -> Response {
+    let mut handling = pin!(next.run(request));
+    std::future::poll_fn(|context| {
+        host.contain_panic(|| handling.as_mut().poll(context)).unwrap_or_else(|why| {
+            let failure =
+                FailureKind::OutcomeUnknown.because(format!("the handler panicked: {why}"));
+            Poll::Ready(Failed(failure).into_response())
+        })
+    })
+    .await
 }
 
 /// Signs sessions.

@@ -51,6 +51,9 @@ enum Command {
         /// Go on without the word of these replicas. If one had applied the entry, that is undone
         #[arg(long, value_name = "NODE", value_delimiter = ',', value_parser = parse_id)]
         without: Vec<NodeId>,
+        /// Skip even a part of a transaction that has committed, which leaves that half done
+        #[arg(long)]
+        accept_loss: bool,
     },
     /// Have the replicas of every shard compare their states
     Verify,
@@ -75,8 +78,8 @@ impl Args {
             Command::Replicas { shard, count } => {
                 admin.post(&format!("/v1/shards/{shard}/replicas"), &Replicas { count })
             }
-            Command::Skip { shard, entry, without } => {
-                let request = SkipRequest { position: Position(entry), without };
+            Command::Skip { shard, entry, without, accept_loss } => {
+                let request = SkipRequest { position: Position(entry), without, accept_loss };
                 let hung: Vec<NodeId> =
                     admin.post(&format!("/v1/shards/{shard}/skip"), &request)?;
                 println!("{shard} skips what is stuck in entry {entry}");

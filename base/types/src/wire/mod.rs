@@ -14,6 +14,7 @@
 mod few;
 mod reader;
 mod sink;
+mod unordered;
 mod writer;
 
 use bytes::Bytes;

@@ -2,7 +2,8 @@
 
 use serde::ser::{self, Serialize};
 
-use super::sink::Sink;
+use super::sink::{Growing, Sink};
+use super::unordered::has_random_order;
 use super::{APPENDED, ZEROS};
 
 /// The type is at fault, and not the value, so this is a bug in the program.
@@ -58,6 +59,25 @@ impl<S: Sink> Writer<S> {
     fn counted(&mut self, length: Option<usize>) -> Result<&mut Self, Unfit> {
         let unknown = || ser::Error::custom("a sequence or a map must know its length");
         self.unsigned(length.ok_or_else(unknown)? as u64).map(|()| self)
+    }
+
+    /// Writes a sequence, or a map as a sequence of pairs.
+    #[inline]
+    fn collection<I: IntoIterator<Item: Serialize>>(&mut self, items: I) -> Written {
+        let mut items = items.into_iter();
+        let (least, most) = items.size_hint();
+        self.counted(most.filter(|&most| most == least))?;
+        if !has_random_order::<I>() {
+            return items.try_for_each(|item| item.serialize(&mut *self));
+        }
+        let mut encoded = Vec::from_iter(items.map(|item| {
+            let mut bytes = Vec::new();
+            write(&item, Growing::new(&mut bytes)).finish();
+            bytes
+        }));
+        encoded.sort_unstable();
+        encoded.iter().for_each(|bytes| self.sink.extend(bytes));
+        Ok(())
     }
 
     /// Writes a value, and says whether it is needed: whether it could not be left out.
@@ -186,6 +206,21 @@ impl<'a, S: Sink> ser::Serializer for &'a mut Writer<S> {
     #[inline]
     fn serialize_map(self, length: Option<usize>) -> Result<Self, Unfit> {
         self.counted(length)
+    }
+
+    #[inline]
+    fn collect_seq<I: IntoIterator<Item: Serialize>>(self, items: I) -> Written {
+        self.collection(items)
+    }
+
+    #[inline]
+    fn collect_map<K, V, I>(self, pairs: I) -> Written
+    where
+        K: Serialize,
+        V: Serialize,
+        I: IntoIterator<Item = (K, V)>,
+    {
+        self.collection(pairs)
     }
 
     #[inline]

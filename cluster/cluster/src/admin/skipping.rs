@@ -26,6 +26,9 @@ pub struct SkipRequest {
     /// Replicas that cannot say that they never applied it. The operator vouches for them.
     #[serde(default)]
     pub without: Vec<NodeId>,
+    /// Whether to skip even a part of a transaction that has committed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub accept_loss: bool,
 }
 
 impl Node {
@@ -33,7 +36,7 @@ impl Node {
     pub async fn skip_entry(
         &self,
         shard: LogId,
-        SkipRequest { position, without }: SkipRequest,
+        SkipRequest { position, without, accept_loss }: SkipRequest,
     ) -> Result<Vec<NodeId>, AdminError> {
         self.refresh_own_map().await?;
         let replicas = self.replicas_of(shard).await?;
@@ -41,6 +44,7 @@ impl Node {
             |&node| self.host().timeout(ANSWER_WAIT, self.order(node, Order(shard, Task::Stuck)));
         let answers = join_all(replicas.iter().map(ask)).await;
         let (mut skip, mut hung, mut has_applied, mut doubts) = (None, vec![], None, vec![]);
+        let mut is_promised = None;
         for (&node, answer) in replicas.iter().zip(answers) {
             let doubt = match answer {
                 Ok(Ok(Done::Stuck { applied, .. })) if applied > position => {
@@ -57,6 +61,7 @@ impl Node {
                     } else {
                         entry.skip
                     });
+                    is_promised = is_promised.max(entry.is_promised);
                     hung.extend(entry.panic.is_none().then_some(node));
                     if entry.was_never_applied {
                         continue;
@@ -94,6 +99,13 @@ impl Node {
                     doubts.join(", ")
                 ));
             }
+            if let Some(loss) = loss_by(skip, is_promised).filter(|_| !accept_loss) {
+                return invalid(format!(
+                    "{loss}. Its client may have been told that it was applied, and a retry will \
+                     be. A skip loses this part for good, and the other parts stay. To keep it, \
+                     restart the nodes with a build that can apply it. To lose it, add --accept-loss"
+                ));
+            }
             if record.replicas != replicas {
                 return Err(unavailable(format!("{shard} has just moved; try again")));
             }
@@ -121,5 +133,18 @@ impl Node {
         })
         .await?;
         Ok(agrees)
+    }
+}
+
+/// What a client was promised, and the skip would or might take away.
+fn loss_by(skip: Skip, is_promised: Option<bool>) -> Option<String> {
+    let command = format!("command {} of entry {}", skip.command?, skip.position);
+    match is_promised {
+        Some(false) => None,
+        Some(true) => Some(format!("{command} is a part of a transaction that has committed")),
+        None => Some(format!(
+            "until the upgrade to format 9 has ended, no node can tell whether {command} is a part \
+             of a transaction that has committed"
+        )),
     }
 }

@@ -123,6 +123,9 @@ pub struct ShardStatus {
     /// The replicas that an entry has halted.
     #[serde(default)]
     pub stuck: BTreeMap<NodeId, StuckEntry>,
+    /// The replicas that differ from another, with no majority to say which is right.
+    #[serde(default)]
+    pub disputed: Vec<NodeId>,
     pub moving: Option<Move>,
     /// What is wrong or unfinished, in words, by the node that says so or does not answer.
     pub problems: BTreeMap<NodeId, String>,
@@ -336,6 +339,7 @@ fn describe(
             .chain(complaints)
             .collect(),
         stuck: heard().filter_map(|(node, report)| Some((node, report.stuck.clone()?))).collect(),
+        disputed: playing().filter(|(_, it)| it.is_disputed).map(|(node, _)| node).collect(),
         moving: record.moving.clone(),
         refused: heard().filter_map(|(_, report)| report.refused).max(),
         down: None,

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use stratum_layers::checksum::Checksum;
 use stratum_layers::lease::Lease;
 use stratum_layers::transactions::Transactions;
 use stratum_net::{Handler, Message, Request};
 use stratum_services::backup::Backup;
-use stratum_stack::{Headroom, Priority, Replica, ReplicaState, Status, StuckEntry};
+use stratum_stack::{Feature, Headroom, Priority, Replica, ReplicaState, Status, StuckEntry, View};
 use stratum_types::{LogId, NodeId, Position};
 
 use crate::Node;
@@ -90,6 +91,8 @@ pub(crate) struct Playing {
     pub backup_delay_seconds: u64,
     /// It is zero until format 8, as an earlier build needs.
     pub held_seconds: u64,
+    /// It differs from another replica, with no majority. It is false until format 9.
+    pub is_disputed: bool,
     /// Those that this replica has proposed. It is `None` until format 9, as an earlier build needs.
     pub own_writes_per_second: Option<u64>,
 }
@@ -173,7 +176,9 @@ fn playing(
     load: ShardLoad,
     own_writes_per_second: Option<u64>,
 ) -> Result<Playing, String> {
-    let applied = replica.status().borrow().served_view().map_err(|why| why.message)?.position();
+    let seen = |view: &View| (view.position(), view.has(Feature::ReportsWarnOfLoss));
+    let (applied, may_warn) =
+        replica.status().borrow().served_view().map(seen).map_err(|why| why.message)?;
     let off = replica.switches().into_iter().filter(|(_, on)| !on);
     Ok(Playing {
         applied,
@@ -184,6 +189,7 @@ fn playing(
         lag_seconds: replica.lag().as_secs(),
         backup_delay_seconds: replica.service::<Backup>().map_or(0, |it| it.delay().as_secs()),
         held_seconds: replica.layer::<Transactions>().map_or(0, |it| it.longest_hold().as_secs()),
+        is_disputed: may_warn && replica.layer::<Checksum>().is_some_and(|it| it.is_disputed()),
         own_writes_per_second,
     })
 }

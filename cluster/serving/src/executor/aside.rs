@@ -7,7 +7,7 @@ use futures::future::Either;
 use stratum_host::Instant;
 use stratum_stack::{BriefReader, Database, Failure, Handle, HeldView, Place, View};
 
-use super::{Group, Read, Source, Stage, Work};
+use super::{Group, Read, Source, Stage, Work, failure_of};
 use crate::limits::{late, over_budget};
 use crate::warming::ColdReads;
 use crate::{Kind, Served};
@@ -108,7 +108,8 @@ fn warmer<D: Database, W: Work>(group: &Group<D, W>) -> impl FnOnce() + Send + u
     let (replica, source) = (group.replica.clone(), group.source.clone());
     move || {
         if let Ok(mut reader) = source.view(&replica).map(BriefReader::new) {
-            all.iter().for_each(|work| reader.warm(|view| work.run(view)));
+            all.iter()
+                .for_each(|work| reader.warm(|view| work.run_contained(view, replica.host())));
         }
     }
 }
@@ -120,11 +121,11 @@ async fn read_long<D: Database, W: Work>(
     view: HeldView,
     work: &W,
 ) -> Result<W::Output, Failure> {
-    let (account, work) = (served.account.clone(), work.clone());
+    let (account, work, host) = (served.account.clone(), work.clone(), served.host().clone());
     let charged = move |view: &View| {
         let charge = |found| account.try_hold(work.bytes_of(&found, view)).map(|it| (found, it));
-        work.run(view).map(charge)
+        work.run_contained(view, &host).map(charge)
     };
     let found = replica.query_at_length(served.client, view, charged).await?;
-    Ok(found.map_err(|fault| replica.report(fault))?.map_err(over_budget)?.0)
+    Ok(found.map_err(|abort| failure_of(abort, replica))?.map_err(over_budget)?.0)
 }

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 
 use stratum_host::Instant;
-use stratum_stack::{Database, Failure, Fault, Handle, HeldView, Place, Position, View};
+use stratum_stack::{Abort, Database, Failure, Handle, HeldView, Place, Position, View};
 use stratum_types::LogId;
 
-use super::{Aside, Outlet, Read, Work};
+use super::{Aside, Outlet, Read, Work, failure_of};
 
 /// What reads are to see. It is no view, since a client may take for ever to read its replies, and
 /// a view keeps old data.
@@ -112,10 +112,10 @@ impl<D: Database, W: Work> Group<D, W> {
     pub(super) fn answer(
         &self,
         read: Read<W>,
-        found: Result<W::Output, Fault>,
+        found: Result<W::Output, Abort<Failure>>,
         outlet: &mut impl Outlet<W>,
     ) {
-        outlet.answer(read, found.map_err(|fault| self.replica.report(fault)));
+        outlet.answer(read, found.map_err(|abort| failure_of(abort, &self.replica)));
     }
 
     pub(super) fn fail(&mut self, why: &Failure, outlet: &mut impl Outlet<W>) {

@@ -18,7 +18,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use stratum_host::Host;
-use stratum_stack::{BriefReader, Database, Failure, Fault, Handle, Place, Slow, View};
+use stratum_stack::{
+    Abort, BriefReader, Database, Failure, FailureKind, Fault, Handle, Place, Slow, View,
+};
 use stratum_types::LogId;
 
 pub(crate) use self::alone::Closure;
@@ -42,6 +44,14 @@ pub(crate) trait Work: Clone + Send + Sync + 'static {
     type Output: Send + 'static;
 
     fn run(&self, view: &View) -> Result<Self::Output, Fault>;
+
+    /// A read changes nothing, so its panic fails only its call.
+    fn run_contained(&self, view: &View, host: &Host) -> Result<Self::Output, Abort<Failure>> {
+        let panicked = |why| FailureKind::Invalid.because(format!("the query panicked: {why}"));
+        Ok(host
+            .contain_panic(|| self.run(view))
+            .map_err(|why| Abort::Rejected(panicked(why)))??)
+    }
 
     /// The part of a dataset that its view must own.
     fn must_own(&self) -> Option<Place>;
@@ -166,7 +176,7 @@ impl<D: Database, W: Work> Executor<D, W> {
                         large.push_back(read);
                         continue;
                     }
-                    match reader.read_at_once(|view| read.work.run(view)) {
+                    match reader.read_at_once(|view| read.work.run_contained(view, host)) {
                         Ok(answer) if !read.work.gives_way(Some(reader.bytes_kept())) => {
                             group.answer(read, answer, outlet);
                         }
@@ -204,7 +214,7 @@ impl<D: Database, W: Work> Executor<D, W> {
                     && let Some(read) = group.reads.pop_front()
                 {
                     left -= 1;
-                    let run = |view: &View| read.work.run(view);
+                    let run = |view: &View| read.work.run_contained(view, host);
                     let attempt = match group.stage {
                         Stage::Untried => reader.read_at_once(run),
                         Stage::Warmed => reader.read_at_once(run).map_err(|_| Slow::Long),
@@ -227,6 +237,13 @@ impl<D: Database, W: Work> Executor<D, W> {
                 return;
             }
         }
+    }
+}
+
+fn failure_of<D: Database>(abort: Abort<Failure>, replica: &Handle<D>) -> Failure {
+    match abort {
+        Abort::Rejected(why) => why,
+        Abort::Fault(fault) => replica.fail_query(fault),
     }
 }
 

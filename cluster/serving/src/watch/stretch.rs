@@ -92,13 +92,13 @@ impl<D: Watchable> Job<D> for ReadStretch {
             && stretch.changes.is_empty()
             && stretch.last_hash == *self.scope.hashes.end();
         let Some(waiter) = waiter.filter(|_| is_idle) else { return Ok(stretch) };
-        match served.host().timeout(stretch.wait_max, waiter.changed()).await {
-            // Any later view will do, so a change costs its watchers no round trip.
-            Ok(view) => match view.filter(|view| view.position() >= position) {
-                Some(view) => read_from(view).await,
-                None => Ok(stretch),
-            },
-            Err(_) => Ok(stretch),
+        // Any later view will do, so a change costs its watchers no round trip. With no change, one is read
+        // all the same, or the cursor would be as old as the wait when it is sent.
+        let changed = served.host().timeout(stretch.wait_max, waiter.changed()).await;
+        let later = changed.unwrap_or_else(|_| replica.read_again(position).ok());
+        match later.filter(|view| view.position() >= position) {
+            Some(view) => read_from(view).await,
+            None => Ok(stretch),
         }
     }
 }
@@ -116,7 +116,7 @@ impl ReadStretch {
         let attempt =
             BriefReader::new(view.clone()).read_at_once(|view| self.answer::<D>(view, cluster));
         if let Ok(answer) = attempt {
-            return answer.map_err(|fault| replica.report(fault))?;
+            return answer.map_err(|fault| replica.fail_query(fault))?;
         }
         let job = Self { room: Room { bytes: 0, ..self.room }, ..self.clone() };
         Box::pin(served.run_read(replica, view, move |view| job.answer::<D>(view, cluster))).await?
@@ -137,7 +137,7 @@ impl ReadStretch {
         };
         let view = replica.hold(view);
         let found = replica.query_at_length(served.client, view, charged).await?;
-        found.map_err(over_budget)?.0.map_err(|fault| replica.report(fault))?
+        found.map_err(over_budget)?.0.map_err(|fault| replica.fail_query(fault))?
     }
 
     fn answer<D: Watchable>(

@@ -55,6 +55,9 @@ pub(super) struct State {
     /// It is a store that was tried again, and no audit has read all of it yet. To stop it for that
     /// would keep it from serving what it can, though there may be no better one.
     pub may_be_unreadable: bool,
+    /// Another replica had another digest of that kind, and no majority has agreed on one since.
+    pub is_rolling_disputed: bool,
+    pub is_whole_disputed: bool,
 }
 
 impl LocalDigests {
@@ -128,8 +131,20 @@ impl LocalDigests {
             self.report(store, Fault::Diverged(why));
         } else if agreed.is_none() && digests.values().flatten().any(|&other| other != mine) {
             tracing::error!("replicas differ on {question:?}, with no majority: {digests:x?}");
+            self.note_dispute(store, question, true);
+        } else if agreed.is_some() {
+            self.note_dispute(store, question, false);
         }
         agreed.is_some()
+    }
+
+    pub fn note_dispute(&self, store: u64, question: Question, is_disputed: bool) {
+        let state = &mut *self.state.lock();
+        match question {
+            _ if state.store != store => {}
+            Question::Rolling(_) => state.is_rolling_disputed = is_disputed,
+            Question::Whole(_) => state.is_whole_disputed = is_disputed,
+        }
     }
 
     /// A trial waits for other replicas' digests, so no digest may wait for a trial: two replicas

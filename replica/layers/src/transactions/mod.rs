@@ -213,7 +213,8 @@ impl Transactions {
         drop(rows);
         self.released.fetch_or(1 << stripe_of(place), Relaxed);
         if let Some(intent) = intent.filter(|_| commits) {
-            txn.as_part_of(attempt.random, |txn| rest.keep_promise(txn, &intent.command))?;
+            let Intent { command, reviewers, .. } = intent;
+            txn.as_part_of(attempt.random, |txn| rest.keep_promise(txn, &reviewers, &command))?;
         }
         Ok(Ok(Bytes::new()))
     }
@@ -266,8 +267,12 @@ impl Layer for Transactions {
         match header {
             Header::Prepare { attempt, place, client, needs_clock_poll } => {
                 let vote = Vote { place, position: txn.position(), needs_clock_poll };
-                let command = rest.to_addressed();
-                self.prepare(txn, Intent { attempt, vote, client, work: 0, command }, rest)
+                let (command, reviewers) = (rest.to_addressed(), rest.reviewers(txn));
+                self.prepare(
+                    txn,
+                    Intent { attempt, vote, client, work: 0, command, reviewers },
+                    rest,
+                )
             }
             Header::Decide { attempt, tally } => self.decide(txn, attempt, tally, rest),
             Header::Finish { attempt, ending } => self.finish(txn, attempt, ending, rest),

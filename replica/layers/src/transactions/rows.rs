@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_stack::{Addressed, Era, Fault, Holds, LayerTxn, Place, Position, Read, View, Work};
@@ -29,6 +30,8 @@ pub(super) struct Intent {
     /// What it took to try the command.
     pub work: Work,
     pub command: Addressed,
+    /// The headers of the layers that are to see it commit.
+    pub reviewers: Bytes,
 }
 
 /// Says that an attempt has taken effect, until all of its parts know.

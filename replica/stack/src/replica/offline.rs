@@ -43,7 +43,7 @@ impl Offline {
         let levels = &self.0.levels;
         let mut txn = LayerTxn::new(self.0.stored()?, levels.iter().map(|level| level.name));
         txn.set_now(now);
-        Entry::new(&[], levels, &[]).keep_promise(&mut txn, command)?;
+        Entry::new(&[], levels, &[]).keep_promise(&mut txn, &[], command)?;
         Ok(self.0.shared.store.write(&mut txn.changes())?)
     }
 }

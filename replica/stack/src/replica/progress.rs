@@ -1,7 +1,7 @@
 //! Where the apply thread is. Only that thread writes it, and a panic, a hang or damage leaves it
 //! as it was.
 
-use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use stratum_types::Position;
@@ -19,6 +19,7 @@ pub(crate) struct Progress {
     entry: AtomicU64,
     level: AtomicUsize,
     commands: AtomicU32,
+    is_promised: AtomicBool,
     /// A moving average of the time that an apply batch takes.
     batch_micros: AtomicU64,
 }
@@ -30,12 +31,15 @@ pub(super) struct Point {
     pub level: usize,
     /// How many of the entry's calls to a database have begun.
     pub commands: u32,
+    /// It is in a part of a transaction that has committed.
+    pub is_promised: bool,
 }
 
 impl Progress {
     pub(super) fn begin_entry(&self, position: Position) {
         self.level.store(0, Relaxed);
         self.commands.store(0, Relaxed);
+        self.set_promised(false);
         self.entry.store(position.0 + 1, Relaxed);
     }
 
@@ -48,6 +52,14 @@ impl Progress {
         let number = self.commands.load(Relaxed);
         self.commands.store(number + 1, Relaxed);
         number
+    }
+
+    pub fn set_promised(&self, is_promised: bool) {
+        self.is_promised.store(is_promised, Relaxed);
+    }
+
+    pub fn commands_begun(&self) -> u32 {
+        self.commands.load(Relaxed)
     }
 
     /// The number of the command that was last begun.
@@ -64,7 +76,7 @@ impl Progress {
         let outer = self.level.load(Relaxed);
         self.level.store(level, Relaxed);
         let result = work();
-        if !matches!(result, Err(Fault::Damaged(_))) {
+        if !matches!(result, Err(Fault::Damaged(_) | Fault::Undecodable(_))) {
             self.level.store(outer, Relaxed);
         }
         result
@@ -82,6 +94,6 @@ impl Progress {
     pub(super) fn point(&self) -> Option<Point> {
         let position = Position(self.entry.load(Relaxed).checked_sub(1)?);
         let (level, commands) = (self.level.load(Relaxed), self.commands.load(Relaxed));
-        Some(Point { position, level, commands })
+        Some(Point { position, level, commands, is_promised: self.is_promised.load(Relaxed) })
     }
 }

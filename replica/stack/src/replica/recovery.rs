@@ -67,7 +67,9 @@ impl Replica {
                 self.until_rescued(SnapshotCause::Trimmed).await;
                 Ok(())
             }
-            Stop::Fault(Fault::Damaged(why)) => self.replace_store(why, false).await,
+            Stop::Fault(Fault::Damaged(why) | Fault::Undecodable(why)) => {
+                self.replace_store(why, false).await
+            }
             Stop::Fault(Fault::Diverged(why)) => self.replace_store(why, true).await,
         }
     }

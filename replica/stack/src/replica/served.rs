@@ -20,8 +20,8 @@ use crate::review::Review;
 use crate::state::{Overrun, WantedRows, work};
 use crate::testing::{Observed, Observer};
 use crate::{
-    Abort, Applied, Database, DatasetId, Effect, Entry, FailureKind, Fault, LayerTxn, Ownership,
-    Place, Read, Tag, Txn, Upcoming, View, Work,
+    Abort, Applied, Database, DatasetId, Effect, Entry, FailureKind, Fault, Feature, LayerTxn,
+    Ownership, Place, Read, Tag, Txn, Upcoming, View, Work,
 };
 
 /// Short answers take turns in one buffer of this size, since most are dropped at once.
@@ -90,7 +90,7 @@ impl<'a, D: Database> Encoded<'a, D> {
         if let Err(refusal) = txn.check_not_outdated(|| place_of(&command)) {
             return Ok(Err(refusal));
         }
-        if let Some(Err(rejection)) = review.map(Review::admit) {
+        if let Some(Err(rejection)) = review.filter(|_| !txn.is_promised).map(Review::admit) {
             return Ok(Err(rejection));
         }
         if txn.holds().is_some() && place_of(&command).is_some_and(|place| txn.is_held(place)) {
@@ -108,10 +108,19 @@ impl<'a, D: Database> Encoded<'a, D> {
         let is_accepted = overrun.is_none() && matches!(response, Response::Replied(_));
         let is_rejected = overrun.is_none() && matches!(response, Response::Rejected(_));
         let lack_of_room = txn.lack_of_room.take().filter(|_| is_rejected);
-        let effect =
-            Effect { database: D::NAME, tag: const { Tag::of(D::NAME) }, txn, since: mark };
+        let effect = Effect {
+            database: D::NAME,
+            is_trial: is_trial && txn.has(Feature::ReviewsFollowCommits),
+            tag: const { Tag::of(D::NAME) },
+            txn,
+            since: mark,
+        };
         let veto = match lack_of_room {
             Some(why) => Some(FailureKind::DiskFull.because(why)),
+            None if txn.is_promised => {
+                review.inspect(|it| it.inform(&effect));
+                None
+            }
             None => review.filter(|_| is_accepted).and_then(|it| it.approve(&effect).err()),
         };
         let veto = refusal.or(veto);

@@ -20,7 +20,7 @@ use super::progress::Point;
 use super::recovery::check_not_condemned;
 use super::{Event, Replica};
 use crate::state::{PLAYER, cursor};
-use crate::{Fault, Mark, Skip, View};
+use crate::{Fault, Feature, Mark, Skip, View};
 
 /// A command hangs if it is still running after so many checks. They are counted, and not timed, so
 /// that a pause of the whole process is no hang.
@@ -40,6 +40,9 @@ pub struct StuckEntry {
     pub panic: Option<String>,
     /// False if the replica may have applied it before a restart or a rebuild, and lost the result.
     pub was_never_applied: bool,
+    /// Whether the skip would lose a part of a transaction that has committed. No node says so before format 9.
+    #[serde(default)]
+    pub is_promised: Option<bool>,
 }
 
 impl fmt::Display for StuckEntry {
@@ -48,6 +51,9 @@ impl fmt::Display for StuckEntry {
         match command {
             Some(command) => write!(f, "command {command} of entry {position}")?,
             None => write!(f, "entry {position}")?,
+        }
+        if self.is_promised == Some(true) {
+            f.write_str(", a part of a transaction that has committed,")?;
         }
         let kind = if command.is_some() { "database" } else { "layer" };
         match panic {
@@ -112,7 +118,9 @@ impl Stuck {
 impl Replica {
     /// The entry that has halted this replica, if one has.
     pub fn stuck_entry(&self) -> Option<StuckEntry> {
-        self.shared.stuck.lock().entry.as_ref().map(|(entry, _)| entry.clone())
+        let entry = self.shared.stuck.lock().entry.as_ref()?.0.clone();
+        let is_understood = self.shared.log.cluster_format().has(Feature::ReportsWarnOfLoss);
+        Some(StuckEntry { is_promised: entry.is_promised.filter(|_| is_understood), ..entry })
     }
 
     /// How far this replica is known to have applied, even if it is not playing now.
@@ -226,8 +234,10 @@ impl Replica {
             stuck.unconfirmed = stuck.unconfirmed.max(Some(position));
             stuck.untouched_from.is_some_and(|from| position >= from.max(stuck.stored_until))
         };
-        let level = level.name;
-        let mut entry = StuckEntry { skip, level: level.into(), panic, was_never_applied: false };
+        // If the whole entry is left out, the part stays held, and is finished by a later one.
+        let (level, is_promised) = (level.name, Some(point.is_promised && command.is_some()));
+        let mut entry =
+            StuckEntry { skip, level: level.into(), panic, was_never_applied: false, is_promised };
         let why = format!("{entry}; see docs/runbook.md#a-stuck-entry");
         tracing::error!(shard = %self.shared.shard, "the replica has stopped: {why}");
         self.shared.stop(Event::Halted(why));

@@ -23,6 +23,7 @@ pub(super) fn of(Overview { nodes, shards, .. }: &Overview) -> Vec<Finding> {
     let recovering = Vec::from_iter(shards.iter().filter(|shard| shard.is_recovering));
     let down = shards.iter().filter(|shard| shard.down.is_some() && !shard.is_recovering);
     let (halted, down): (Vec<_>, Vec<_>) = down.partition(|shard| !shard.stuck.is_empty());
+    let (promised, halted): (Vec<_>, Vec<_>) = halted.into_iter().partition(|it| may_lose_part(it));
     let (waiting, down): (Vec<_>, Vec<_>) = down.into_iter().partition(|it| it.awaited.can_resume);
     let findings = [
         gather(
@@ -32,6 +33,25 @@ pub(super) fn of(Overview { nodes, shards, .. }: &Overview) -> Vec<Finding> {
             "Nothing is lost. Restart its nodes with a build that can apply the entry, or leave it \
              out with `stratum shard skip`. See docs/runbook.md#a-stuck-entry.",
             stuck,
+        ),
+        gather(
+            Down,
+            &promised,
+            ["is stuck at an entry", "are stuck at entries"],
+            "Restart its nodes with a build that can apply the entry. `stratum shard skip` may leave \
+             a transaction half done that was answered. See docs/runbook.md#a-stuck-entry.",
+            stuck,
+        ),
+        gather(
+            Warning,
+            &serving,
+            [
+                "has replicas that differ, with no majority",
+                "have replicas that differ, with no majority",
+            ],
+            "Nodes may answer differently, and a lost replica may not be replaced. See \
+             docs/runbook.md#replicas-that-differ.",
+            |it| (!it.disputed.is_empty()).then(|| format!("found by {}", named(&it.disputed))),
         ),
         gather(
             Warning,
@@ -151,6 +171,11 @@ fn awaited(shard: &ShardStatus, working: &BTreeSet<NodeId>) -> Option<String> {
     let mut problems = shard.problems.iter().filter(|(node, _)| !shard.stuck.contains_key(node));
     let (node, problem) = problems.find(|(node, it)| working.contains(node) && is_news(it))?;
     Some(format!("{node} says: {problem}"))
+}
+
+fn may_lose_part(shard: &ShardStatus) -> bool {
+    let at_commands = shard.stuck.values().filter(|entry| entry.skip.command.is_some());
+    at_commands.map(|entry| entry.is_promised).max().is_some_and(|said| said != Some(false))
 }
 
 fn stuck(shard: &ShardStatus) -> Option<String> {

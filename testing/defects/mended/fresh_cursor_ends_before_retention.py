@@ -7,7 +7,7 @@ import http.client
 import json
 import time
 
-from lib import Cluster, in_background, need, verdict
+from lib import Cluster, in_background, need, verdict, wait_for
 from lib.log_faults import CONTROL
 
 RETENTION, AWAY = 8, 5 if CONTROL else 7
@@ -23,15 +23,20 @@ def keep_writing():
         time.sleep(0.05)
 
 
+def leave_and_return():
+    """Gives nothing if this script came back too late for a refusal to be wrong."""
+    connection = http.client.HTTPConnection(*cluster._address(None, "http"))
+    connection.request("GET", "/v1/tables/t/watch?partition=quiet")
+    lines = connection.getresponse()
+    cursor = [json.loads(lines.readline())["cursor"] for _ in range(3)][-1]
+    came = time.monotonic()
+    connection.close()
+    time.sleep(AWAY)
+    status, answer = cluster.http("GET", f"/v1/tables/t/watch?partition=quiet&once&cursor={cursor}")
+    age = time.monotonic() - came
+    return (status == 200 or (status == 410 and age < RETENTION - 0.3)) and (status, answer, age)
+
+
 in_background(keep_writing)
-connection = http.client.HTTPConnection(*cluster._address(None, "http"))
-connection.request("GET", "/v1/tables/t/watch?partition=quiet")
-lines = connection.getresponse()
-cursor = [json.loads(lines.readline())["cursor"] for _ in range(3)][-1]
-came = time.monotonic()
-connection.close()
-time.sleep(AWAY)
-status, answer = cluster.http("GET", f"/v1/tables/t/watch?partition=quiet&once&cursor={cursor}")
-age = time.monotonic() - came
-need(status == 200 or (status == 410 and age < RETENTION - 0.3), f"it returned after {age:.1f} s, and got {status}")
+status, answer, age = need(wait_for(leave_and_return, 60), "it never returned in time")
 verdict([status == 410 and f"a cursor that came {age:.1f} s ago, with a retention of {RETENTION} s, gets {answer['code']}"], "the watch goes on")

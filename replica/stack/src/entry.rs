@@ -12,8 +12,7 @@ use stratum_types::wire;
 use crate::replica::{Levels, Ticket};
 use crate::review::{Judgement, Review};
 use crate::{
-    Applied, Database, Effect, Failure, Fault, Feature, JobRows, Layer, LayerTxn, Read, Skip,
-    Sweep, skip,
+    Applied, Database, Effect, Failure, Fault, Feature, JobRows, Layer, LayerTxn, Skip, Sweep, skip,
 };
 
 /// The short form of a layer's or a database's name, which begins its headers and its keys.

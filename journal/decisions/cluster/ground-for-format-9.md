@@ -15,7 +15,7 @@ The cost is that the code which proposes in format 7 stays for now. It runs afte
 
 ## What we had not expected
 - **0.8.0 has the same HTTP paths for `hold` and `finalize`.** The command found an upgraded node by the others' 404. A node of 0.8.0 would have taken the order for its own upgrade, and overwritten a hold at 8 with one at 7, which is void.
-  The paths now name the format. 0.8.0's own program can still void a hold so, and then says that there is no upgrade to hold.
+  The paths now name the format. We left 0.8.0's own program able to void a hold so, [which was wrong](../../bugs/cluster/old-command-voids-hold.md).
 - `upgrade hold` on a cluster that is held at 7 would have moved the hold to 8, and so ended the earlier one. It is refused.
 - `upgrade finalize` at a waiting node must end the *earlier* hold, and not ask that all nodes have the new build.
 

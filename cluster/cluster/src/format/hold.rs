@@ -8,10 +8,13 @@ use crate::admin::unavailable;
 use crate::map::{Key, Map};
 use crate::{AdminError, Node};
 
+/// Those at which this release or an earlier one can hold an upgrade.
+const HELD_FORMATS: [Format; 2] = [Format::Seventh, Format::Eighth];
+
 impl Map {
     /// A hold is void once the cluster is past its format.
     pub(super) fn held_format(&self) -> Option<Format> {
-        self.upgrade_hold.filter(|&held| held >= self.format)
+        self.upgrade_holds.range(self.format..).next().copied()
     }
 
     /// Refuses while the upgrade *to* the release of `format` is still held open.
@@ -32,7 +35,7 @@ impl Node {
     pub async fn hold_upgrade(&self) -> Result<(), AdminError> {
         self.refresh_own_map().await?;
         self.map().check_may_reach(Format::PREVIOUS).map_err(AdminError::Invalid)?;
-        self.set_hold(Some(Format::PREVIOUS)).await.map_err(unavailable)?;
+        self.set_hold(Format::PREVIOUS, true).await.map_err(unavailable)?;
         // A node that has not seen the hold can now no longer swap in a newer format.
         let rewrite = |now: Option<u32>| now.or(Some(Format::First.number()));
         self.update(Key::Format, rewrite).await.map_err(unavailable)?;
@@ -51,19 +54,24 @@ impl Node {
         let is_earlier_upgrade = self.map().check_may_reach(Format::PREVIOUS).is_err();
         let format = if is_earlier_upgrade { Format::PREVIOUS } else { Format::NEWEST };
         self.check_all_have(format)?;
-        self.set_hold(None).await.map_err(unavailable)?;
+        for held in HELD_FORMATS.into_iter().filter(|&it| it < format) {
+            self.set_hold(held, false).await.map_err(unavailable)?;
+        }
         self.raise_format().await.map_err(unavailable)?;
         self.check_all_have(format)
     }
 
     /// As the MetaStore has it now.
     pub(crate) async fn held_format(&self) -> Result<Option<Format>, MetaError> {
-        self.read_record::<Option<u32>>(Key::UpgradeHold).await?;
+        for format in HELD_FORMATS {
+            self.read_record::<Option<u32>>(Key::UpgradeHold(format)).await?;
+        }
         Ok(self.map().held_format())
     }
 
-    async fn set_hold(&self, format: Option<Format>) -> Result<(), MetaError> {
-        self.update(Key::UpgradeHold, |_| Some(format.map(Format::number))).await.map(drop)
+    async fn set_hold(&self, format: Format, is_held: bool) -> Result<(), MetaError> {
+        let value = is_held.then(|| format.number());
+        self.update(Key::UpgradeHold(format), |_| Some(value)).await.map(drop)
     }
 
     fn check_all_have(&self, format: Format) -> Result<(), AdminError> {

@@ -59,8 +59,8 @@ pub(crate) struct Map {
     pub roll: Roll,
     /// The cluster's. It only rises.
     pub format: Format,
-    /// It is void once `format` is past it.
-    pub upgrade_hold: Option<Format>,
+    /// Each is void once `format` is past it.
+    pub upgrade_holds: BTreeSet<Format>,
     /// An instance's shard leaves this when it is dropped, at any moment. Its chain stays.
     pub shards: BTreeMap<LogId, ShardRecord>,
     pub dropped_shards: BTreeSet<LogId>,
@@ -150,9 +150,10 @@ impl Map {
                 self.format = self.format.max(Format::at_most(from_json(value)?));
                 self.catalog_changes += 1;
             }
-            Some(Key::UpgradeHold) => {
-                self.upgrade_hold = from_json::<Option<u32>>(value)?.map(Format::at_most);
-            }
+            Some(Key::UpgradeHold(format)) => match from_json::<Option<u32>>(value)? {
+                Some(_) => _ = self.upgrade_holds.insert(format),
+                None => _ = self.upgrade_holds.remove(&format),
+            },
             Some(Key::Chain(id)) => {
                 let chain = Chain::decode(value)?;
                 // The third format had no register, and a salt is what shows that it began.

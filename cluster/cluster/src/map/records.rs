@@ -228,8 +228,9 @@ pub(crate) enum Key<'a> {
     Roll,
     /// The number of the cluster's format.
     Format,
-    /// The number of the format at which an upgrade is held open, or `null`.
-    UpgradeHold,
+    /// This format's number while an upgrade is held open at it, or else `null`. Each format has its own, so
+    /// that the last release cannot overwrite this one's hold.
+    UpgradeHold(Format),
     Node(NodeId),
     Shard(LogId),
     Chain(LogId),
@@ -263,7 +264,10 @@ impl<'a> Key<'a> {
         match key.strip_prefix(RECORDS)?.splitn(3, '/').collect::<Vec<_>>()[..] {
             ["cluster"] => Some(Self::Cluster),
             ["format"] => Some(Self::Format),
-            ["upgrade-hold"] => Some(Self::UpgradeHold),
+            ["upgrade-hold"] => Some(Self::UpgradeHold(Format::Seventh)),
+            ["upgrade-hold", number] => {
+                number.parse().ok().map(Format::at_most).map(Self::UpgradeHold)
+            }
             ["roll"] => Some(Self::Roll),
             ["node", id] => id.parse().ok().map(Self::Node),
             ["shard", id] => id.parse().ok().map(Self::Shard),
@@ -288,7 +292,8 @@ impl fmt::Display for Key<'_> {
         match self {
             Self::Cluster => write!(f, "{RECORDS}cluster"),
             Self::Format => write!(f, "{RECORDS}format"),
-            Self::UpgradeHold => write!(f, "{RECORDS}upgrade-hold"),
+            Self::UpgradeHold(Format::Seventh) => write!(f, "{RECORDS}upgrade-hold"),
+            Self::UpgradeHold(format) => write!(f, "{RECORDS}upgrade-hold/{}", format.number()),
             Self::Roll => write!(f, "{RECORDS}roll"),
             Self::Node(id) => write!(f, "{RECORDS}node/{id}"),
             Self::Shard(id) => write!(f, "{RECORDS}shard/{id}"),

@@ -35,7 +35,6 @@
 
 mod admin;
 mod client;
-mod cluster;
 mod condition;
 mod draft;
 mod error;

@@ -9,11 +9,10 @@ use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use stratum_table_api::limits::SMALL_BYTES_MAX;
 use stratum_table_api::pb::call::Request;
-use stratum_table_api::{Link, Stub, stub, wide_stub};
+use stratum_table_api::{ClusterName, Dial, Link, Stub, stub, wide_stub};
 use stratum_tls::Dialer;
 use tokio::time::Instant;
 
-use crate::cluster::{Cluster, NamingDialer};
 use crate::retry::TRIED_MAX;
 
 /// How many calls in a row go to the same one of several equal nodes, to share a batch.
@@ -79,10 +78,26 @@ pub(crate) struct Nodes {
     detours_paid: Mutex<Instant>,
     /// When calls began to run out of replicas, and when one last did.
     trouble: Mutex<Option<(Instant, Instant)>>,
-    pub cluster: Cluster,
+    pub cluster: ClusterName,
     dialer: NamingDialer,
     silence_max: Duration,
     calls: AtomicUsize,
+}
+
+/// Its connections' calls name the cluster.
+#[derive(Clone)]
+struct NamingDialer(Dialer, ClusterName);
+
+impl Dial for NamingDialer {
+    type Connection = <Dialer as Dial>::Connection;
+
+    async fn dial(&self, address: &str) -> std::io::Result<Self::Connection> {
+        self.0.dial(address).await
+    }
+
+    fn cluster(&self) -> ClusterName {
+        self.1.clone()
+    }
 }
 
 #[derive(Default)]
@@ -95,14 +110,14 @@ impl Nodes {
     pub fn new(seeds: &[String], dialer: Dialer, silence_max: Duration) -> Self {
         let calls = AtomicUsize::new(rand::random::<u16>().into());
         let (known, contacts, trouble) = Default::default();
-        let (detours_paid, cluster) = (Mutex::new(Instant::now()), Cluster::new(seeds));
+        let (detours_paid, cluster) = (Mutex::new(Instant::now()), ClusterName::new(seeds));
         let mut nodes = Self {
             seeds: Vec::new(),
             known,
             contacts,
             detours_paid,
             trouble,
-            dialer: cluster.dialer(dialer),
+            dialer: NamingDialer(dialer, cluster.clone()),
             cluster,
             silence_max,
             calls,

@@ -18,6 +18,7 @@ const ALLOWED: &[&str] = &[
     "stratum-host",
     "stratum-access",
     "stratum-tls",
+    "stratum-cluster-name",
     "stratum-types",
 ];
 const FORBIDDEN_WORDS: [&str; 2] = ["rocksdb", "raft"];

@@ -21,9 +21,11 @@ A restore makes a new ID at the old addresses, and clients must follow that. The
 | if that cluster was restored from its own | Staging is often just that. |
 | **from most of its seeds, or three** | Chosen. A restore onto fewer than that needs a restart of the client, which the guide asks for anyway. |
 
+The client of bare logs had the same mistake, found by reading: it keeps the hosts that a node has named. So the whole port checks the ID, and gives it with every answer.
+
 ## What is left
 A client of 0.8.0 names nothing, and a node of 0.8.0 checks nothing. A client that is started with seeds of two clusters takes whichever gives it routes first.
 If its seeds pass to another cluster while the old one lives, its open streams to the old one serve until its routes are fetched again.
 
 ## Tests
-`clients_follow_old_route_into_other_cluster`, `clients_follow_a_restore`, and for all four clients `follows_no_route_into_another_cluster` and `follows_most_of_its_seeds_to_a_restored_cluster`.
+`clients_follow_old_route_into_other_cluster`, `clients_follow_a_restore`, `a_client_does_not_go_on_at_an_address_of_another_cluster` for bare logs, and for all four clients `follows_no_route_into_another_cluster` and `follows_most_of_its_seeds_to_a_restored_cluster`.

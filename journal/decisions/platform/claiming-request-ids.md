@@ -21,7 +21,15 @@ and [a different write under a used ID](../../bugs/clients/request-id-reused-on-
 - **How.** It is an ordinary command under the same request number, in a twin of the session. The sessions layer gives it its bounds, its expiry and its refusal of another digest, with no new rule.
 
 ## What it costs
-FIGURES
+One commit more, and nothing for a write that a library numbers. These are medians in ms of 300 calls in a row over HTTP, to three nodes with four shards.
+They ran on four cores of a crowded machine, three times in turn, so only the step of about 3 ms counts. Rates under load were not measured.
+
+| with an ID | 0.8.0 | claimed | the same build with no ID |
+| --- | --- | --- | --- |
+| a put of 100 bytes | 2.5, 3.9, 2.9 | 5.2, 6.4, 7.8 | 2.3, 2.5, 3.2 |
+| a put of 100 KB | 4.5, 5.5, 6.7 | 7.6, 8.0, 8.6 | 6.0, 4.7, 6.0 |
+| a transaction of 2 parts | 6.8, 8.2, 8.7 | 8.9, 11.6, 11.2 | 5.8, 10.0, 10.1 |
+| one of 50 parts | 11.8, 16.9, 12.2 | 17.1, 18.7, 22.6 | 13.8, 15.3, 15.8 |
 
 - **While a session's shard is down, all of its claimed writes are refused**, also those for healthy shards. With eight shards that is one session in seven. A new session has its shard drawn anew.
 - All claims of a cluster go to seven shards at most, and each of those keeps 250,000 sessions. One session keeps about 50,000 claims that are not settled, where each shard used to keep that many answers.

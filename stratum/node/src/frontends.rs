@@ -2,14 +2,19 @@
 
 use std::collections::BTreeMap;
 
+use axum::extract::{Request, State};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::Response;
 use stratum_access::Entrance;
 use stratum_cluster::Node;
+use stratum_cluster_name::ClusterName;
 use stratum_host::{Host, Listener, Spare};
 use stratum_kv::Kv;
 use stratum_namespace::Namespace;
 use stratum_stack::{Database, Stack};
 use stratum_table::Table;
 use stratum_table::frontend::Services;
+use stratum_types::DataOwner;
 use tonic::service::Routes;
 
 use super::bare_logs::BareLogs;
@@ -65,8 +70,22 @@ async fn serve_grpc(
 ) -> std::io::Result<()> {
     let listener = listen(node, config, Port::Table).await?;
     let routes = routes.add_service(stratum_log_service::frontend::service(BareLogs(node.clone())));
+    let checking = from_fn_with_state(node.peers().owner().clone(), check_cluster);
+    let routes = Routes::from(routes.into_axum_router().layer(checking));
     host.run_as_group(stratum_frontend::serve_grpc(host.clone(), listener, routes)).await;
     Ok(())
+}
+
+/// Refuses a call that is for another cluster, and names this one in every answer. A node that has joined none refuses
+/// too, since a stream may last until it has joined another.
+async fn check_cluster(State(owner): State<DataOwner>, request: Request, next: Next) -> Response {
+    let own = owner.cluster().map(|it| it.to_string()).unwrap_or_default();
+    if request.headers().get(ClusterName::HEADER).is_some_and(|named| *named != own) {
+        return ClusterName::refusal(&own).into_http();
+    }
+    let mut response = next.run(request).await;
+    response.headers_mut().insert(ClusterName::HEADER, own.try_into().expect("it is in hex"));
+    response
 }
 
 /// Opens one of the node's ports to clients. It speaks TLS if the node does.

@@ -4,7 +4,6 @@
 //! pipeline, for a client and for a node that forwards.
 
 mod batch;
-mod cluster_name;
 mod codec;
 mod connect;
 mod failure;
@@ -16,9 +15,9 @@ mod routes;
 pub mod shallow;
 
 pub use batch::{Batch, BatchWriter};
-pub use cluster_name::ClusterName;
 pub use connect::{Dial, Stub, stub, wide_stub};
 pub use link::{Link, Lost, Patience};
+pub use stratum_cluster_name::ClusterName;
 
 #[allow(clippy::doc_lazy_continuation)]
 pub mod pb {

@@ -71,11 +71,6 @@ impl Frontend {
             secret,
         }
     }
-
-    /// Its ID, as clients have it. It is empty until this node has joined one.
-    fn cluster(&self) -> String {
-        self.served.cluster().map(|it| it.to_string()).unwrap_or_default()
-    }
 }
 
 async fn find(served: &Served<Table>, name: &str) -> Result<Arc<Dataset>, pb::Failure> {

@@ -10,7 +10,7 @@ use stratum_serving::Served;
 use stratum_table_api::limits::MESSAGE_BYTES_MAX;
 use stratum_table_api::shallow::table_store_server::SERVICE_NAME;
 use stratum_table_api::shallow::table_store_server::TableStoreServer;
-use stratum_table_api::{ClusterName, DESCRIPTORS, pb};
+use stratum_table_api::{DESCRIPTORS, pb};
 use tonic::service::Routes;
 use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Status};
@@ -39,8 +39,6 @@ pub fn open(served: Served<Table>, secret: Vec<u8>) -> Services {
     let tables = TableStoreServer::new(Service(frontend.clone()))
         .max_decoding_message_size(MESSAGE_BYTES_MAX);
     let finishing = axum::middleware::map_response(finish);
-    let checking = frontend.clone();
-    let tables = InterceptedService::new(tables, move |call| check_cluster(&checking, call));
     let tables = Routes::new(tables).into_axum_router().layer(finishing);
 
     let reflection = || {
@@ -84,13 +82,6 @@ pub async fn call_alone(
         Ok(response) => response.decode_rows().expect("a node has encoded them"),
         Err(status) => pb::reply::Response::Failure(status.into()),
     }
-}
-
-/// A node that has joined no cluster refuses too, since a stream may last until it has joined another.
-fn check_cluster(frontend: &Frontend, request: Request<()>) -> Result<Request<()>, Status> {
-    let Some(named) = request.metadata().get(ClusterName::HEADER) else { return Ok(request) };
-    let own = frontend.cluster();
-    if *named == own { Ok(request) } else { Err(ClusterName::refusal(&own)) }
 }
 
 fn charge_for_reflection(request: Request<()>) -> Result<Request<()>, Status> {

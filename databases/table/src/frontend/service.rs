@@ -65,7 +65,8 @@ impl TableStore for Service {
             pb::Route { first_hash: range.first_hash, last_hash: range.last_hash, readers, writers }
         });
         let answer = request.get_ref().answer(routes.collect());
-        Ok(Response::new(pb::RoutesResponse { cluster: self.0.cluster(), ..answer }))
+        let cluster = self.0.served.cluster().map(|it| it.to_string()).unwrap_or_default();
+        Ok(Response::new(pb::RoutesResponse { cluster, ..answer }))
     }
 
     async fn get(&self, request: Request<pb::GetRequest>) -> Answer<shallow::GetResponse> {

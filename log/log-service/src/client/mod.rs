@@ -9,8 +9,11 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use hyper_util::rt::TokioIo;
+use stratum_cluster_name::ClusterName;
 use stratum_tls::Dialer;
 use stratum_types::Position;
+use tonic::metadata::MetadataMap;
+use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Response, Status};
 
@@ -33,13 +36,14 @@ const PING_PERIOD: Duration = Duration::from_secs(1);
 const WINDOW_BYTES: u32 = 4 << 20;
 const FRAME_BYTES_MAX: u32 = 256 << 10;
 
-type Stub = LogsClient<Channel>;
+type Stub = LogsClient<InterceptedService<Channel, ClusterName>>;
 
 /// One bare log. Its calls need a tokio runtime, and always the same one.
 pub struct Log {
     name: String,
     /// The one in use comes first.
     addresses: Vec<String>,
+    cluster: ClusterName,
     connection: Option<Stub>,
     patience: Duration,
     dialer: Dialer,
@@ -50,6 +54,7 @@ impl Log {
     pub fn new(name: impl Into<String>, addresses: Vec<String>) -> Self {
         Self {
             name: name.into(),
+            cluster: ClusterName::new(&addresses),
             addresses,
             connection: None,
             patience: PATIENCE,
@@ -109,7 +114,10 @@ impl Log {
         let began = Instant::now();
         loop {
             match call(self.connect()?, self.name.clone()).await {
-                Ok(answer) => return Ok(answer.into_inner()),
+                Ok(answer) => {
+                    self.learn_cluster(answer.metadata());
+                    return Ok(answer.into_inner());
+                }
                 Err(status) => self.recover(&status, began).await?,
             }
         }
@@ -136,6 +144,8 @@ impl Log {
     fn leave(&mut self, status: &Status) -> String {
         let why = format!("{}: {}", self.addresses[0], root_cause(status));
         self.connection = None;
+        self.learn_cluster(status.metadata());
+        self.cluster.note_failure(&self.addresses[0], status.message());
         let hosts = status.metadata().get(HOSTS_KEY).and_then(|hosts| hosts.to_str().ok());
         let hosts = Vec::from_iter(hosts.unwrap_or("").split_terminator(',').map(String::from));
         // A host that has yet to open the log names itself, and is passed by like any other.
@@ -146,6 +156,11 @@ impl Log {
             self.addresses.splice(..0, hosts);
         }
         why
+    }
+
+    fn learn_cluster(&self, answer: &MetadataMap) {
+        self.cluster
+            .learn(answer.get(ClusterName::HEADER).and_then(|it| it.to_str().ok()).unwrap_or(""));
     }
 
     fn connect(&mut self) -> Result<Stub, Failure> {
@@ -166,7 +181,8 @@ impl Log {
             let (dialer, address) = (dialer.clone(), address.clone());
             async move { dialer.dial(&address).await.map(TokioIo::new) }
         });
-        let stub = Stub::new(endpoint.connect_with_connector_lazy(connector))
+        let channel = endpoint.connect_with_connector_lazy(connector);
+        let stub = LogsClient::with_interceptor(channel, self.cluster.clone())
             .max_decoding_message_size(MESSAGE_BYTES_MAX);
         Ok(self.connection.insert(stub).clone())
     }

@@ -1,16 +1,21 @@
 //! `log.proto`, as a client in another language would use it.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::stream;
 use stratum_lab::scratch_cluster::{ScratchCluster, comes_true};
 use stratum_log_service::ENTRY_BYTES_MAX;
+use stratum_log_service::client::Log;
 use stratum_log_service::pb::logs_client::LogsClient;
 use stratum_log_service::pb::{self, Code, outcome};
 use stratum_log_service::{AppendRequest, BATCH_ENTRIES_MAX};
 use stratum_types::{NodeId, Position};
 use tonic::Status;
 
-use super::{NAME, append_numbered, entry, log_at, read_all, start_with_log, wait};
+use super::{
+    NAME, PATIENCE, append_all, append_numbered, entry, log_at, read_all, start_with_log, wait,
+};
 use crate::printed;
 
 const N1: NodeId = NodeId(1);
@@ -34,6 +39,19 @@ async fn append_batches(
             ending => return (outcomes, ending.map(drop)),
         }
     }
+}
+
+#[test]
+fn a_client_does_not_go_on_at_an_address_of_another_cluster() {
+    let [(mut own, _), (other, _)] = [(); 2].map(|()| start_with_log(1));
+    let addresses = [&own, &other].map(|cluster| cluster.node(N1).table.clone());
+    let mut log = Log::new(NAME, addresses.into()).with_patience(PATIENCE);
+    append_numbered(log_at(&own, &[N1]), 0..1);
+    assert_eq!(wait(log.bounds()).unwrap().end, Position(1));
+    own.kill(N1);
+    let outcomes = wait(append_all(log.with_patience(Duration::from_secs(2)), vec![entry(1)]));
+    assert_eq!(outcomes[0].as_ref().map_err(pb::Failure::code), Err(Code::Refused));
+    assert!(wait(read_all(log_at(&other, &[N1]))).is_empty());
 }
 
 #[test]

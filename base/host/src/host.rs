@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 
 use crate::disk_health::DiskHealth;
 use crate::node_window::NodeWindow;
-use crate::{Disk, Instant, Metrics, Network, Task, WallTime};
+use crate::{CatchUpBudget, Disk, Instant, Metrics, Network, Task, WallTime};
 
 /// With smaller batches, gathering saves too little for the time that it adds to each request.
 const BUSY_THRESHOLD: usize = 24;
@@ -31,6 +31,10 @@ pub trait Machine: Send + Sync + 'static {
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
     /// The same for a write and a sync, which peers wait for.
     fn spawn_sync(&self, work: Box<dyn FnOnce() + Send>) {
+        self.spawn_blocking(work);
+    }
+    /// See [`Host::unblock_read`].
+    fn spawn_read(&self, work: Box<dyn FnOnce() + Send>) {
         self.spawn_blocking(work);
     }
     /// Runs `work` where it holds up no task and no other work, even if it never returns.
@@ -82,6 +86,7 @@ pub struct Host {
     /// The logical time, as it would have been when the steady clock began.
     pub(crate) logical_base: Arc<AtomicU64>,
     pub(crate) node_window: Arc<NodeWindow>,
+    catch_up_budget: Arc<CatchUpBudget>,
     /// In nanoseconds. See [`Host::in_order`].
     highest_reading: Arc<AtomicU64>,
 }
@@ -108,6 +113,7 @@ impl Host {
             disk_health,
             logical_base,
             node_window,
+            catch_up_budget: Arc::default(),
             highest_reading,
         }
     }
@@ -229,6 +235,18 @@ impl Host {
         result
     }
 
+    /// Like [`unblock`](Self::unblock), for reads into large buffers. A thread keeps some of that
+    /// memory, so they go to as few as will do. The caller must bound how many it starts.
+    pub fn unblock_read<T, W>(&self, work: W) -> impl Future<Output = T> + Send + use<T, W>
+    where
+        T: Send + 'static,
+        W: FnOnce() -> T + Send + 'static,
+    {
+        let (work, result) = with_result(work);
+        self.machine.spawn_read(work);
+        result
+    }
+
     /// Like [`unblock`](Self::unblock), for work that computes and may never return. It never
     /// waits for a thread, so the caller must bound how many it starts.
     pub fn isolate<T, W>(&self, work: W) -> impl Future<Output = T> + Send + use<T, W>
@@ -274,6 +292,10 @@ impl Host {
 
     pub fn disk(&self) -> Arc<dyn Disk> {
         self.machine.disk()
+    }
+
+    pub fn catch_up_budget(&self) -> &CatchUpBudget {
+        &self.catch_up_budget
     }
 
     /// What this node shows at `/metrics`.

@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -41,6 +42,7 @@ type Client struct {
 	life    context.Context
 	end     context.CancelFunc
 	timeout time.Duration
+	seeds   []string
 	nodes   *nodes
 	// routes has a *routes for each table's name.
 	routes  sync.Map
@@ -74,7 +76,7 @@ func New(config Config) (*Client, error) {
 		return nil, fmt.Errorf("%w: %v", ErrInvalid, err)
 	}
 	timeout := cmp.Or(config.Timeout, 10*time.Second)
-	return &Client{life: life, end: end, timeout: timeout, nodes: nodes, opening: make(chan struct{}, 1)}, nil
+	return &Client{life: life, end: end, timeout: timeout, seeds: slices.Clone(config.Nodes), nodes: nodes, opening: make(chan struct{}, 1)}, nil
 }
 
 // Close ends every call and connection. A write that is under way may still take effect.
@@ -92,10 +94,11 @@ func (c *Client) Table(name string) *Table {
 	return &Table{client: c, name: name, routes: known.(*routes)}
 }
 
-// checkOwns refuses a table of another client, which may be of another cluster. A transaction goes to one.
+// checkOwns refuses a table whose client shares no seed with this one. It may be of another cluster, and a
+// transaction goes to one.
 func (c *Client) checkOwns(table *Table) error {
-	if table.client != c {
-		return fmt.Errorf("%w: a transaction's tables must be of the client that runs it", ErrInvalid)
+	if !slices.ContainsFunc(c.seeds, func(it string) bool { return slices.Contains(table.client.seeds, it) }) {
+		return fmt.Errorf("%w: a table is of another client, with other nodes; take it from this one", ErrInvalid)
 	}
 	return nil
 }

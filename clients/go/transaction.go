@@ -11,7 +11,7 @@ import (
 	pb "stratum.example/stratum/tablepb"
 )
 
-// A Transaction has mutations and gets in up to 100 partitions of any of one client's tables, for
+// A Transaction has mutations and gets in up to 100 partitions of any tables of one cluster, for
 // [Client.Transact]. The zero value is empty.
 type Transaction struct {
 	// steps are in the order in which they were added.

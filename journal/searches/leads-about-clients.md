@@ -9,6 +9,6 @@ Each had been seen once, or only read. [The fixes](../bugs/clients/small-untruth
 | Python's `ttl=0` deletes at once. | No | Python and Rust say "never" with `None`, and take zero for a time that is up, which is what a computed TTL needs. Go and Java have only zero for that. Python's page did not say so, and now does. |
 | `table watch --after ''` skips the rows. | Yes | An unset variable gave a copy that lacked them. |
 | Python's `create_index` raises `Unavailable` after it has made the index. | Yes | That says that nothing changed. The other clients wait in a call of its own. |
-| A transaction with tables of two clients goes wholly to the first one's cluster. | Yes | Another cluster got the write, in all four clients. It is invalid now, as `transactions.txt` checks. |
+| A transaction with tables of two clients goes wholly to the first one's cluster. | Yes | Another cluster got the write, in all four clients. It is invalid now, as `transactions.txt` checks, unless the two clients share a seed. We first refused any other client, and that broke a test of our own which mixes clients of one cluster. |
 | With `--if-absent`, the earlier of two lines wins across chunks. | Yes | The later won within one. |
 | grpc-java makes RESOURCE_EXHAUSTED of a transport's failure. | Yes | So do the other libraries. It reached changes of tables in all four clients, and every write in Python, which has no pipeline. |

@@ -142,12 +142,12 @@ impl Client {
         &self.0.settings
     }
 
-    /// Another client may be of another cluster, and a transaction goes to one.
+    /// A transaction goes to one cluster. A client that shares no seed with this one may be of another.
     pub(crate) fn check_owns(&self, table: &Table) -> Result<(), Error> {
-        match Arc::ptr_eq(&self.0, &table.client.0) {
+        match self.nodes().shares_a_seed_with(table.client.nodes()) {
             true => Ok(()),
             false => Err(Error::Invalid(
-                "a transaction's tables must be of the client that runs it".into(),
+                "a table is of another client, with other nodes; take it from this one".into(),
             )),
         }
     }

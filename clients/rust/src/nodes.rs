@@ -140,6 +140,10 @@ impl Nodes {
         self.known.lock().entry(address.into()).or_insert_with(|| Arc::new(open())).clone()
     }
 
+    pub fn shares_a_seed_with(&self, other: &Self) -> bool {
+        self.seeds.iter().any(|own| other.seeds.iter().any(|it| it.address == own.address))
+    }
+
     /// Where to start in a list of equals, so that calls spread over all of them.
     pub fn turn(&self) -> usize {
         self.calls.fetch_add(1, Relaxed) / CALLS_A_TURN

@@ -8,7 +8,7 @@ use stratum_table_api::pb::{self, TransactResponse};
 use crate::table::{WRONG_KIND, rows};
 use crate::{Client, Error, IntoBytes, Key, Mutation, Row, Table, Unmet};
 
-/// Mutations and gets in up to 100 partitions of any of one client's tables, for [`Client::transact`].
+/// Mutations and gets in up to 100 partitions of any tables of one cluster, for [`Client::transact`].
 #[derive(Clone, Default)]
 #[must_use]
 pub struct Transaction {

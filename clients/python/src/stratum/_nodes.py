@@ -83,6 +83,9 @@ class Nodes:
         self._contacts = random.sample(list(self._known), min(len(self._known), _CONTACTS_MAX))
         self._next_replacement = 0.0
 
+    def shares_a_seed_with(self, other: "Nodes") -> bool:
+        return any(it in other._seeds for it in self._seeds)
+
     def learn(self, addresses: Iterable[str]) -> None:
         with self._lock:
             self._known = dict.fromkeys(addresses) | self._known

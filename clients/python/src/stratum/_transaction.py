@@ -35,13 +35,13 @@ class _Part:
 
 
 def check_is_of(nodes: Nodes, table: Table) -> None:
-    """Another client may be of another cluster, and a transaction goes to one."""
-    if table._nodes is not nodes:
-        raise Invalid("a transaction's tables must be of the client that runs it")
+    """A transaction goes to one cluster. A client that shares no seed with this one may be of another."""
+    if not nodes.shares_a_seed_with(table._nodes):
+        raise Invalid("a table is of another client, with other nodes; take it from this one")
 
 
 class Transaction:
-    """Mutations and gets in up to 100 partitions of any of one client's tables, for `Client.transact`."""
+    """Mutations and gets in up to 100 partitions of any tables of one cluster, for `Client.transact`."""
 
     def __init__(self) -> None:
         self._steps: list[tuple[Table, bytes, pb.Mutation | pb.Key]] = []

@@ -6,7 +6,7 @@
 //! | --- | --- |
 //! | `get:P`, `add:P`, `put:P` | reads, adds 1 to, or sets to 1 the sum in partition `P` |
 //! | `fence:TOKEN` | fences the later steps. With 0 it stops that |
-//! | `other` | has the later steps use the table of another client |
+//! | `other` | has the later steps use the table of a client of another node |
 //! | `once` | gives `transact` the request number 7, in a session of the caller's own |
 //! | `fail`, `crash` | ends the body of `transaction` with an error, or with a panic or a failed assertion. The outcome is `Failed` |
 

@@ -3,6 +3,7 @@ package stratum;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -142,10 +143,11 @@ public final class Client implements AutoCloseable {
     nodes.close();
   }
 
-  /** Another client may be of another cluster, and a transaction goes to one. */
+  /** A transaction goes to one cluster. A client with none of these seeds may be of another. */
   void checkOwns(Table table) {
-    if (table.calls.nodes() != nodes) {
-      throw StratumException.invalid("a transaction's tables must be of the client that runs it");
+    if (Collections.disjoint(nodes.seeds, table.calls.nodes().seeds)) {
+      throw StratumException.invalid(
+          "a table is of another client, with other nodes; take it from this one");
     }
   }
 

@@ -34,6 +34,7 @@ final class Nodes {
   /** How many calls have met an overload, and have not ended. */
   final AtomicInteger backingOff = new AtomicInteger();
 
+  final List<String> seeds;
   final ClusterName cluster;
 
   /** It begins with the given ones, since only those are sure to be within reach. */
@@ -50,6 +51,7 @@ final class Nodes {
       throw StratumException.invalid("give one or more nodes as host:port, instead of " + seeds);
     }
     this.tls = tls;
+    this.seeds = seeds;
     cluster = new ClusterName(seeds);
     List<String> shuffled = new ArrayList<>(seeds);
     Collections.shuffle(shuffled);

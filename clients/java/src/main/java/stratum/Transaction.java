@@ -18,7 +18,7 @@ import stratum.table.v1.TransactResponse;
 import stratum.table.v1.WriteId;
 
 /**
- * Mutations and gets in up to 100 partitions of any of one client's tables, for {@link
+ * Mutations and gets in up to 100 partitions of any tables of one cluster, for {@link
  * Client#transact}. Conditions and gets see the rows as they were before any change. Change it on
  * one thread, and not while it is being sent.
  */

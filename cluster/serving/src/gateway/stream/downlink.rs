@@ -285,6 +285,7 @@ impl<D: Database, U: Upstream> Downlink<'_, D, U> {
         let mut calls = 0;
         for count in 1..=FRAMES_PER_TURN_MAX {
             let Poll::Ready((header, batch)) = self.pipe.poll_frame(context)? else { break };
+            (header.beat >= self.heard.beat).then_some(()).ok_or(Broken)?;
             if !batch.is_empty() {
                 calls += records(&batch).count();
                 self.all.rate.lock().add_bytes(batch.len());

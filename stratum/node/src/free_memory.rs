@@ -10,7 +10,8 @@
 //! long as all that fits in what its stores may take.
 //!
 //! A node with [many stores](StoreMemory::are_many) has many threads, which would keep freed pages resident
-//! by taking them. So once it is larger than its stores' budget, it gives each page back as it is freed.
+//! by taking them. So once it is larger than its stores' budget, it gives each page back as it is freed, and
+//! its threads share the pages that they have filled.
 
 use std::ffi::c_long;
 use std::time::Duration;
@@ -44,6 +45,10 @@ const LARGE_PURGE_PAUSE: Duration = Duration::from_secs(900);
 const COLLAPSE_PERIOD: Duration = Duration::from_secs(60);
 /// In effect, never.
 const LARGE_DELAY_MS: c_long = 3_600_000;
+/// Whether a thread takes a full page back when it frees a block there, and how many it never lets go.
+/// The first pair is the allocator's default.
+const OWN_PAGES: (c_long, c_long) = (0, 2);
+const SHARED_PAGES: (c_long, c_long) = (-1, 0);
 
 struct Keeper {
     needed: Needed,
@@ -80,9 +85,8 @@ pub(super) async fn keep_purging(host: Host, budget: Budget, stores: StoreMemory
         let has_many_stores = keeper.stores.are_many();
         huge_pages::use_if_worthwhile(bytes, has_many_stores);
         let is_frugal = has_many_stores && (keeper.is_frugal || bytes > keeper.stores.bytes());
-        if std::mem::replace(&mut keeper.is_frugal, is_frugal) != is_frugal {
-            keeper.set_delay();
-            drop(host.unblock(purge));
+        if is_frugal != keeper.is_frugal {
+            keeper = host.unblock(move || keeper.with_frugality(is_frugal)).await;
         }
         if !has_many_stores && keeper.large.is_some() && host.now() >= collapse_due {
             collapse_due = host.now() + COLLAPSE_PERIOD;
@@ -133,6 +137,17 @@ impl Keeper {
         store_bytes >= LARGE_STORE_BYTES_MIN
             && !self.is_frugal
             && (LARGE_BYTES..store_bytes / 16 * sixteenths).contains(&bytes)
+    }
+
+    fn with_frugality(mut self, is_frugal: bool) -> Self {
+        // First, since with no delay the allocator never returns to what it has put off.
+        purge();
+        let (reclaiming, retained) = if is_frugal { SHARED_PAGES } else { OWN_PAGES };
+        allocator::mi_option_set(allocator::PAGE_RECLAIM_ON_FREE, reclaiming);
+        allocator::mi_option_set(allocator::PAGE_FULL_RETAIN, retained);
+        self.is_frugal = is_frugal;
+        self.set_delay();
+        self
     }
 
     fn set_delay(&self) {
@@ -203,6 +218,8 @@ mod allocator {
     use mimalloc as _;
 
     pub const PURGE_DELAY: c_int = 15;
+    pub const PAGE_RECLAIM_ON_FREE: c_int = 35;
+    pub const PAGE_FULL_RETAIN: c_int = 36;
     pub const MINIMAL_PURGE_SIZE: c_int = 44;
 
     // SAFETY: These are the signatures in `mimalloc.h`. An option is one word, which the allocator
@@ -244,6 +261,12 @@ mod tests {
     #[test]
     fn the_option_that_is_set_is_the_purge_delay() {
         assert_eq!(allocator::mi_option_get(allocator::PURGE_DELAY), 1000);
+    }
+
+    #[test]
+    fn the_options_for_full_pages_have_the_defaults_that_are_restored() {
+        let options = [allocator::PAGE_RECLAIM_ON_FREE, allocator::PAGE_FULL_RETAIN];
+        assert_eq!(OWN_PAGES, options.map(|it| allocator::mi_option_get(it)).into());
     }
 
     /// The same, by the default of the option after it: the largest object, in KiB.

@@ -12,7 +12,7 @@ use crate::map::{Key, Map, Roll};
 use crate::placement::union;
 use crate::{Location, Node, NodeLabels, NodeRecord};
 
-pub(super) const PRESENCE_WAIT: Duration = Duration::from_secs(2);
+pub(crate) const PRESENCE_WAIT: Duration = Duration::from_secs(2);
 const DRAIN_CHECK: Duration = Duration::from_millis(200);
 /// A drain looks for a lack of room once nothing has moved for this long. By then the disks' figures
 /// are those from after the last move.

@@ -44,7 +44,7 @@ impl CatchUpBudget {
         self.free.clone().try_acquire_many_owned(permits(bytes)).ok().map(|it| self.granted(it))
     }
 
-    /// It goes before those that only try. It may never end, so the caller needs another way on.
+    /// It goes before those that only try. It waits for as long as others keep the budget.
     pub async fn reserve(&self, bytes: usize) -> Reservation {
         let permit = self.free.clone().acquire_many_owned(permits(bytes)).await;
         self.granted(permit.expect("the semaphore is never closed"))

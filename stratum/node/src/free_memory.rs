@@ -11,13 +11,13 @@
 //!
 //! A node with [many stores](StoreMemory::are_many) has many threads, which would keep freed pages resident
 //! by taking them. So once it is larger than its stores' budget, it gives each page back as it is freed, and
-//! its threads share the pages that they have filled.
+//! its threads share the pages that they have filled, and give up their empty ones.
 
 use std::ffi::c_long;
 use std::time::Duration;
 
 use stratum_access::Budget;
-use stratum_host::{Host, Instant};
+use stratum_host::{Host, Instant, real};
 
 use super::huge_pages::{self, HUGE_PAGE_BYTES, private_bytes};
 use super::reserve::Reserve;
@@ -145,6 +145,7 @@ impl Keeper {
         let (reclaiming, retained) = if is_frugal { SHARED_PAGES } else { OWN_PAGES };
         allocator::mi_option_set(allocator::PAGE_RECLAIM_ON_FREE, reclaiming);
         allocator::mi_option_set(allocator::PAGE_FULL_RETAIN, retained);
+        real::tidy_threads_with(is_frugal.then_some(purge));
         self.is_frugal = is_frugal;
         self.set_delay();
         self

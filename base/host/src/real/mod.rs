@@ -7,6 +7,7 @@ mod isolated;
 mod loops;
 mod names;
 mod network;
+mod tidying;
 mod watermark;
 
 use std::io;
@@ -21,6 +22,8 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 pub use self::loops::on_loops;
 pub use self::network::{Tcp, files_left, unused_address};
+use self::tidying::tidied;
+pub use self::tidying::tidy_threads_with;
 use crate::{Disk, Host, Instant, Machine, Network, Task, WallTime};
 
 /// A runtime with sockets and timers, and no thread of its own.
@@ -89,7 +92,7 @@ impl Machine for RealMachine {
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
-        self.runtime.spawn_blocking(work);
+        self.runtime.spawn_blocking(tidied(work));
     }
 
     /// The runtime's threads would take turns.
@@ -98,7 +101,7 @@ impl Machine for RealMachine {
     }
 
     fn spawn_isolated(&self, work: Box<dyn FnOnce() + Send>) {
-        isolated::spawn(self.runtime.clone(), work);
+        isolated::spawn(self.runtime.clone(), tidied(work));
     }
 
     fn network(&self) -> &dyn Network {

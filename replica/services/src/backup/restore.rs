@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
+use stratum_host::{Host, Reservation};
 use stratum_stack::{
     DatasetId, DueConfiguration, Format, Position, Rebuild, Replica, TokenFloor, WallTime,
 };
@@ -16,6 +17,11 @@ use super::run::Run;
 use super::{BackupError, Vault};
 
 const READS_AT_ONCE: usize = 8;
+/// About what a part of a base, or a shipment, has at most.
+const OBJECT_BYTES: usize = 8 << 20;
+
+/// Each comes with the room that it takes, if it is read on a node.
+type Objects<T> = stream::BoxStream<'static, Result<(T, Option<Reservation>), BackupError>>;
 
 /// A store to start from, and the log to play on it.
 pub struct Recipe {
@@ -69,9 +75,9 @@ impl Recipe {
 
     /// Reads and checks every object that a restore would.
     pub async fn verify(&self, vault: &Vault) -> Result<(), BackupError> {
-        self.rows(vault).await?.try_for_each(async |_| Ok(())).await?;
+        self.rows(vault, None).await?.try_for_each(async |_| Ok(())).await?;
         for recipe in self.lineage() {
-            recipe.entries(vault).try_for_each(async |_| Ok(())).await?;
+            recipe.entries(vault, None).try_for_each(async |_| Ok(())).await?;
         }
         Ok(())
     }
@@ -105,8 +111,8 @@ impl Recipe {
         vault: &Vault,
         rebuild: &mut Rebuild<'_>,
     ) -> Result<(), BackupError> {
-        let mut parts = self.rows(vault).await?;
-        while let Some(rows) = parts.try_next().await? {
+        let mut parts = self.rows(vault, Some(rebuild.host())).await?;
+        while let Some((rows, _room)) = parts.try_next().await? {
             rebuild.put_rows(rows).await?;
         }
         for recipe in Vec::from_iter(self.lineage()).into_iter().rev() {
@@ -123,9 +129,10 @@ impl Recipe {
             Limit::Position(_) => WallTime(u64::MAX),
             Limit::Time(time) => time,
         };
-        let mut shipments = self.entries(vault).zip(stream::iter(&self.run.shipments));
+        let mut shipments =
+            self.entries(vault, Some(rebuild.host())).zip(stream::iter(&self.run.shipments));
         while let Some((entries, shipment)) = shipments.next().await {
-            let (mut entries, from) = (entries?, shipment.from.position());
+            let ((mut entries, _room), from) = (entries?, shipment.from.position());
             entries.truncate((self.end() - from) as usize);
             if !rebuild.replay(from, entries, until).await? {
                 break;
@@ -152,38 +159,38 @@ impl Recipe {
         self.lineage().find_map(|it| Some((it.shard, it.base()?)))
     }
 
-    async fn rows(
-        &self,
-        vault: &Vault,
-    ) -> Result<impl Stream<Item = Result<Rows, BackupError>> + Unpin, BackupError> {
+    async fn rows(&self, vault: &Vault, node: Option<&Host>) -> Result<Objects<Rows>, BackupError> {
         let mut names = Vec::new();
         if let Some((shard, base)) = self.first_base() {
             names.extend(
                 (0..base.part_count(vault, shard).await?).map(|part| base.part_name(shard, part)),
             );
         }
-        Ok(read_all(vault, names))
+        Ok(read_all(vault, node, names))
     }
 
-    fn entries(
-        &self,
-        vault: &Vault,
-    ) -> impl Stream<Item = Result<Vec<Bytes>, BackupError>> + Unpin {
-        read_all(
-            vault,
-            self.run.shipments.iter().map(|shipment| shipment.name(self.shard)).collect(),
-        )
+    fn entries(&self, vault: &Vault, node: Option<&Host>) -> Objects<Vec<Bytes>> {
+        let names = self.run.shipments.iter().map(|shipment| shipment.name(self.shard));
+        read_all(vault, node, names.collect())
     }
 }
 
+/// The shards that one `node` restores take turns at its budget for catching up.
 fn read_all<T: DeserializeOwned + Send + 'static>(
     vault: &Vault,
+    node: Option<&Host>,
     names: Vec<String>,
-) -> stream::BoxStream<'static, Result<T, BackupError>> {
-    let vault = vault.clone();
+) -> Objects<T> {
+    let (vault, node) = (vault.clone(), node.cloned());
     let read = move |name: String| {
-        let vault = vault.clone();
-        async move { vault.get(&name).await }
+        let (vault, node) = (vault.clone(), node.clone());
+        async move {
+            let room = match &node {
+                Some(host) => Some(host.catch_up_budget().reserve(OBJECT_BYTES).await),
+                None => None,
+            };
+            Ok((vault.get(&name).await?, room))
+        }
     };
     stream::iter(names).map(read).buffered(READS_AT_ONCE).boxed()
 }

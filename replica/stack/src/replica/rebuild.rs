@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use stratum_host::Host;
 use stratum_types::{LogId, Mark, Position, wire};
 use tokio::sync::MutexGuard;
 use xxhash_rust::xxh3::xxh3_64;
@@ -123,6 +124,10 @@ fn settled(status: &Status, start: Position) -> Option<Result<bool, Fault>> {
 }
 
 impl Rebuild<'_> {
+    pub fn host(&self) -> &Host {
+        self.replica.shared.peers.host()
+    }
+
     /// Takes rows as [`View::everything`] gave them. They all come before any entry.
     pub async fn put_rows(&mut self, rows: Vec<(Bytes, Bytes)>) -> Result<(), Fault> {
         self.unblock(move |replica| {

@@ -55,3 +55,6 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Peers over half a second away were found silent after each ping](far-peers-flapped.md)
 - [A layer that was off on the home shard alone was off on every new shard](home-shards-switches-spread.md)
 - [A loss of power emptied the configs that `node join` had written](joined-config-was-not-synced.md)
+- [One zone's outage gave another zone a majority](outages-crowded-another-zone.md)
+- [A replica's catch-up passed for load, and split a shard](catch-up-passed-for-load.md)
+- [A drain that could not fit waited for ever](drain-that-could-not-fit.md)

@@ -37,3 +37,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [On a saturated shard, snapshots might never close the gap](snapshots-never-closed-the-gap.md)
 - [Floods on one port delay reads on another](floods-across-ports.md)
 - [Cold reads take a node past its stated memory](cold-reads-outgrow-memory.md)
+- [A returning node made itself and the others take gigabytes](returning-nodes-swelled.md)

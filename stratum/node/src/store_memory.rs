@@ -31,7 +31,7 @@ const BUFFER_SPREAD: usize = 8;
 /// Each busy store keeps a thread or two, and each thread has pages of the allocator that it hardly uses.
 const THREAD_PAGES_BYTES_A_STORE: usize = 8 * MIB;
 /// A node can afford so much of those, or this fraction of the budget.
-const THREAD_PAGES_BYTES_MIN: usize = 128 * MIB;
+const THREAD_PAGES_BYTES_MIN: usize = 64 * MIB;
 const THREAD_PAGES_SHARE: usize = 8;
 
 #[derive(Clone)]

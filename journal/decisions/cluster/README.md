@@ -16,6 +16,7 @@
 - [Backup as rows and log, with the archive as the only record](backup.md) (replaced in part)
 - [Restore points in place of moments](restore-points.md)
 - [Restoring one table into the running cluster](restoring-one-table.md)
+- [Restoring what was dropped](restoring-after-a-drop.md)
 - [Names for etcd's and ZooKeeper's monitoring](names-for-others-monitoring.md)
 - [A backup's objects join only at equal marks](marks-in-backups.md)
 - [Tokens leap to a floor that follows the clock](token-floors.md)
@@ -41,3 +42,4 @@
 - [What 400 servers showed of placement, and a restart of all](placement-and-restarts-at-full-size.md)
 - [Packages, names, probes and removing nodes](deploying.md)
 - [Leaders leave crowded machines, and clients leave lost leaders](leaders-leave-crowded-machines.md)
+- [The ground for format 9](ground-for-format-9.md)

@@ -51,6 +51,8 @@ pub struct Ownership {
     /// The first dataset that was made on this child shard. The store that it was forked from had no
     /// row of that, or of any later one.
     first_admitted: Option<DatasetId>,
+    /// It is about to be dropped, and takes no proposer's command. A recovery or a restore opens it again.
+    pub is_closed: bool,
     /// The datasets for which a [configuration is due](crate::DueConfiguration). From format 9 on.
     pub(crate) outdated: BTreeSet<DatasetId>,
 }
@@ -61,6 +63,7 @@ pub(crate) static UNDIVIDED: Ownership = Ownership {
     has_dependant: false,
     dropped: BTreeMap::new(),
     first_admitted: None,
+    is_closed: false,
     outdated: BTreeSet::new(),
 };
 
@@ -140,7 +143,7 @@ impl Ownership {
     }
 
     /// Those that no split has made another shard's, whether or not the dataset is dropped.
-    pub(crate) fn hashes_kept(&self, dataset: DatasetId) -> RangeInclusive<u64> {
+    pub fn hashes_kept(&self, dataset: DatasetId) -> RangeInclusive<u64> {
         let is_of_it = |slice: &&Slice| slice.dataset == dataset;
         let Some((first, last)) = self.first_hashes(dataset) else { return NO_HASHES };
         let ceded = self.ceded.iter().map(|(slice, _)| slice).filter(is_of_it);

@@ -77,9 +77,19 @@ impl Timeline {
         let window = |&base: &Base| {
             let run = self.catalog.run(base.point);
             let reached = self.reaches().filter(|reach| run.contains(reach.point()));
-            Some(base.time..=reached.map(|reach| reach.time).max()?)
+            Some(self.first_moment_of(base)..=reached.map(|reach| reach.time).max()?)
         };
         self.catalog.bases.iter().filter_map(window).filter(|window| !window.is_empty()).collect()
+    }
+
+    /// A base that was taken for points is named by one wall clock, so it may have rows from after its time.
+    /// It can pass for a moment's only where the dated log ends. There it counts from when that was shipped.
+    fn first_moment_of(&self, base: Base) -> WallTime {
+        let is_dated = |it: &&Shipment| it.reach.time > WallTime::default() && it.from < it.end();
+        let mut of_span =
+            self.catalog.shipments.iter().rev().filter(|it| it.from.span == base.point.span);
+        let last = of_span.find(is_dated).filter(|it| it.end() == base.point);
+        last.map_or(base.time, |it| it.reach.time.max(base.time))
     }
 
     pub fn has_snapshot(&self) -> bool {
@@ -108,7 +118,8 @@ impl Timeline {
     pub fn recipe(&self, time: WallTime) -> Result<Recipe, BackupError> {
         // The latest base may be of a history that had been lost by then.
         let mut first_error = None;
-        for &base in self.catalog.bases.iter().rev().filter(|base| base.time <= time) {
+        for &base in self.catalog.bases.iter().rev().filter(|&&it| self.first_moment_of(it) <= time)
+        {
             match self.recipe_from(base, time) {
                 Ok(recipe) => return Ok(recipe),
                 Err(why) => _ = first_error.get_or_insert(why),

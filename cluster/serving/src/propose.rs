@@ -74,7 +74,13 @@ impl<D: Database> Proposing<'_, D> {
         self
     }
 
-    /// The same, for all that a frontend has gathered.
+    /// Names the user who has logged in to the layers, in place of the connection's client.
+    pub fn sent_by(mut self, user: &str) -> Self {
+        self.write.attachments.set_sender(user);
+        self
+    }
+
+    /// Like [`with`](Self::with), for all that a frontend has gathered.
     pub fn with_all(self, attachments: Attachments) -> Self {
         Self { write: self.served.write(self.write.command, attachments), ..self }
     }

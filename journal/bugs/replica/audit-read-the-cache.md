@@ -18,7 +18,8 @@ A compaction may delete a file under it, so a failure counts only if it comes th
 - **RocksDB's `VerifyChecksum`.** The Rust binding lacks it, and it can be neither paced nor stopped.
 
 ## Cost
-An audit reads the store twice, once from the disk and on one thread. Filters are not read: RocksDB takes a damaged one for "may be there".
+An audit reads the store twice, once from the disk and on one thread. Three replicas of 400 MB on four busy cores and one disk took 4 to 7 s for a `verify`, where 0.8.0 took 2, and beside a flood of writes 13 to 16 s, where it took 12 to 15.
+Those runs read 256 KiB ahead, which is now 1 MiB. Filters are not read: RocksDB takes a damaged one for "may be there".
 If the second opening fails for another reason than damage, such as a lack of open files, the node logs an error and the audit goes by its digest alone.
 
 ## Tests

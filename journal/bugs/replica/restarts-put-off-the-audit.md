@@ -15,4 +15,4 @@ costs no turn either. It goes by the leader's wall clock, since the checksum lay
 A note in each data folder would have needed no format. But a new replica has none, and would begin the wait anew whenever it came to lead.
 
 ## Cost
-One small entry for each audit, and one a minute after a shard first starts. After a restore or a long outage, all shards are audited at once, a minute after they start.
+One small entry for each audit, and one half an hour after a shard first starts. That one first came after a minute, and a simulation of an idle cluster objected. After a restore or a long outage, all shards are audited at once, a minute after they start.

@@ -57,7 +57,7 @@ const PREFIX_BYTES: usize = size_of::<Tag>() + size_of::<u32>();
 pub(crate) const REFUSED: Tag = Tag::of("refused by its sender");
 
 impl Attachments {
-    /// `sender` is the name in the client's certificate, or without TLS its address.
+    /// `sender` is the name whose rights the client has, by a certificate or a login, or else its address.
     pub fn sent_by(sender: &str) -> Self {
         Self {
             bytes: SmallVec::from_slice(sender.as_bytes()),

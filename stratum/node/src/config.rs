@@ -115,7 +115,9 @@ impl Config {
         let [by_id, by_name] =
             [self.node.to_string(), self.node_name()].map(|it| format!("\nnode = {it:?}\n"));
         let text = toml::to_string(self)?.replacen(&by_id, &by_name, 1);
-        small_file::replace(path, text.as_bytes(), small_file::PRIVATE)
+        // The file is replaced, and not a link to it.
+        let target = path.read_link().map_or(path.into(), |to| path.with_file_name("").join(to));
+        small_file::replace(&target, text.as_bytes(), small_file::PRIVATE)
             .with_context(|| format!("cannot write {}", path.display()))
     }
 

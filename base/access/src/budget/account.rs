@@ -84,6 +84,11 @@ impl Account {
         self.0.as_ref().map_or(ClientId::default(), |connection| connection.client.id)
     }
 
+    /// Whether it goes by a certificate's name, and not by an address.
+    pub fn is_named(&self) -> bool {
+        self.client() == self.payer()
+    }
+
     /// The client's name, or without TLS its address.
     pub fn client_name(&self) -> &str {
         self.0.as_ref().map_or("", |connection| &connection.client.name)

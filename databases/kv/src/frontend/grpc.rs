@@ -97,6 +97,8 @@ async fn call_method(
     if let (Some(_), Source::Grpc(requests)) = (login, &requests) {
         requests.set_permit(permit.clone());
     }
+    let of_user = login.map(|it| frontend.for_caller(frontend.account(), Some(it.user.clone())));
+    let frontend = of_user.as_ref().unwrap_or(frontend);
     let served = frontend.served();
     let meter = login.map_or_else(|| served.meter(), |it| served.meter_for(&it.user));
     let (ticket, request_bytes) = (meter.ticket(), 0);

@@ -77,8 +77,10 @@ impl Local {
         self.pinned.served()
     }
 
-    pub async fn propose(&self, command: Command) -> Result<Reply, Status> {
-        Ok(self.served().propose(command).await.map_err(translate)??)
+    pub async fn propose(&self, user: Option<&str>, command: Command) -> Result<Reply, Status> {
+        let proposing =
+            user.into_iter().fold(self.served().propose(command), |it, user| it.sent_by(user));
+        Ok(proposing.await.map_err(translate)??)
     }
 
     /// A view that shows every write that was answered before this call.

@@ -89,6 +89,8 @@ pub struct Frontend {
     shared: Arc<Shared>,
     /// For this client's calls.
     route: Route,
+    /// Who has logged in for this call. Its writes bear that name, whatever the connection has shown.
+    user: Option<String>,
 }
 
 enum Route {
@@ -151,7 +153,7 @@ impl Frontend {
         let (watch_pace, token_clock, traffic) = Default::default();
         let shared =
             Arc::new(Shared { host, settings, hub, watch_pace, token_clock, renewals, traffic });
-        let frontend = Arc::new(Self { shared, route });
+        let frontend = Arc::new(Self { shared, route, user: None });
         let own = frontend.clone();
         let task = frontend.host.spawn(async move {
             futures::join!(own.hub.run(&own.host), own.clone().keep_renewing(arrivals), work);
@@ -168,11 +170,15 @@ impl Frontend {
 
     /// The same frontend, at a client's expense.
     pub fn for_client(&self, account: Account) -> Arc<Self> {
+        self.for_caller(&account, None)
+    }
+
+    fn for_caller(&self, account: &Account, user: Option<String>) -> Arc<Self> {
         let route = match &self.route {
-            Route::Direct(local) => Route::Direct(local.by(&account)),
-            Route::Gateway(gateway, served) => Route::Gateway(gateway.clone(), served.by(&account)),
+            Route::Direct(local) => Route::Direct(local.by(account)),
+            Route::Gateway(gateway, served) => Route::Gateway(gateway.clone(), served.by(account)),
         };
-        Arc::new(Self { shared: self.shared.clone(), route })
+        Arc::new(Self { shared: self.shared.clone(), route, user })
     }
 
     pub fn traffic(&self) -> &Traffic {
@@ -204,10 +210,13 @@ impl Frontend {
     }
 
     async fn propose(&self, command: Command) -> Result<Reply, Status> {
+        let user = self.user.as_deref();
         match &self.route {
-            Route::Direct(local) => self.traffic.proposing(local.propose(command)).await,
+            Route::Direct(local) => self.traffic.proposing(local.propose(user, command)).await,
             Route::Gateway(gateway, served) => {
-                self.traffic.proposing(Box::pin(gateway.propose(served.account(), command))).await
+                self.traffic
+                    .proposing(Box::pin(gateway.propose(served.account(), user, command)))
+                    .await
             }
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stratum_access::users::Login;
-use stratum_access::{Permit, Right};
+use stratum_access::{Account, Permit, Right};
 use stratum_stack::{Fault, Feature, View};
 use stratum_types::Principal;
 
@@ -20,6 +20,11 @@ pub(super) struct Claimant {
     /// There is none without TLS, or before a login.
     name: Option<Arc<str>>,
     may_write: bool,
+}
+
+/// The name that layers see. It is the one whose rights the connection has, so a certificate's comes before a login.
+pub(super) fn sender_of<'a>(account: &'a Account, user: Option<&'a str>) -> &'a str {
+    user.filter(|_| !account.is_named()).unwrap_or(account.client_name())
 }
 
 impl Claimant {

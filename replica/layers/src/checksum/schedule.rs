@@ -11,7 +11,8 @@ use super::{Checksum, Header, PROPOSAL_WAIT_MAX};
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// A replica that has just started has enough to do.
 const FIRST_WAIT: Duration = Duration::from_secs(60);
-/// One that failed is tried again after this fraction of the usual time.
+/// One that failed is tried again after this fraction of the usual time. The first time is noted no sooner, so
+/// that a shard that is only started and left alone gets no entry.
 const RETRIES_A_PERIOD: u32 = 24;
 /// A time that is further ahead than a period and this was noted by a wrong clock, or this one is wrong.
 const SKEW_MAX: Duration = Duration::from_secs(600);
@@ -22,6 +23,7 @@ impl Checksum {
         let host = context.host();
         // It counts until the shard's state has one.
         let mut own_due = host.wall_time() + host.jitter(period);
+        let first_note = host.now() + period / RETRIES_A_PERIOD;
         host.sleep(FIRST_WAIT.min(period / 2)).await;
         loop {
             host.tick(CHECK_INTERVAL).await;
@@ -38,7 +40,7 @@ impl Checksum {
                 } else {
                     host.sleep(period / RETRIES_A_PERIOD).await;
                 }
-            } else if noted.is_none() {
+            } else if noted.is_none() && host.now() >= first_note {
                 self.schedule(own_due).await;
             }
         }

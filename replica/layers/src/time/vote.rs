@@ -17,10 +17,8 @@ pub(super) const DISAGREEMENT_MAX: Duration = Duration::from_secs(1);
 pub(super) enum Polled {
     /// What the wall clocks of most of the `voters` showed, each at some moment of the poll.
     Known { walls: Vec<(NodeId, WallTime)>, voters: usize },
-    /// The log may work, and nothing tells the time.
-    Unknown,
-    /// This node was paused, or most of the log's servers are silent. A stamp could grow old before
-    /// it is committed.
+    /// This node was paused, or most of the voters are silent. Even if the log works, a write would bear
+    /// an old time.
     CutOff,
 }
 

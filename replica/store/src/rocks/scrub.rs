@@ -20,7 +20,7 @@ const CACHE_BYTES: usize = 1 << 20;
 /// With a limit, files are opened only as they are reached.
 const OPEN_FILES_MAX: i32 = 32;
 /// For each unmerged file, and each level.
-const READ_AHEAD_BYTES: usize = 256 << 10;
+const READ_AHEAD_BYTES: usize = 1 << 20;
 
 pub(super) struct FileScrub {
     store: RocksStore,

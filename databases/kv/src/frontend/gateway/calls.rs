@@ -161,7 +161,7 @@ impl Gateway {
     ) -> Result<Q::Answer, Status> {
         let deadline = self.host.now() + Q::PATIENCE;
         loop {
-            match self.exchange(account, &question, deadline).await.outcome {
+            match self.exchange(account, None, &question, deadline).await.outcome {
                 Err(why) if is_passing(&why) && self.pause_to_retry(deadline).await => {}
                 outcome => return outcome,
             }
@@ -180,17 +180,17 @@ impl Gateway {
         true
     }
 
+    /// The replica knows the caller as `user`, if that is given.
     pub(super) async fn exchange<Q: Numbered>(
         &self,
         account: &Account,
+        user: Option<&str>,
         question: &Q,
         deadline: Instant,
     ) -> Exchange<Q::Answer> {
-        let has_certificate = account.client() == account.payer();
-        let body = wire::encode(&(
-            Payer { name: account.client_name().into(), has_certificate },
-            question,
-        ));
+        let has_certificate = user.is_some() || account.is_named();
+        let name = user.unwrap_or(account.client_name()).into();
+        let body = wire::encode(&(Payer { name, has_certificate }, question));
         let (done, mut answer) = oneshot::channel();
         let channel = self.calls.lock().open(OpenCall {
             began: self.host.now(),

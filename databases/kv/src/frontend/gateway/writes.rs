@@ -94,14 +94,20 @@ impl Drop for Request {
 impl Gateway {
     /// Once any try is in doubt, only the store's own answer settles it. A later try's failure says
     /// nothing of the earlier one.
-    pub async fn propose(&self, account: &Account, command: Command) -> Result<Reply, Status> {
-        let (client, deadline) = (account.client_name(), self.host.now() + Propose::PATIENCE);
+    pub async fn propose(
+        &self,
+        account: &Account,
+        user: Option<&str>,
+        command: Command,
+    ) -> Result<Reply, Status> {
+        let client = user.unwrap_or(account.client_name());
+        let deadline = self.host.now() + Propose::PATIENCE;
         let mut request = self.sessions.begin(&self.host, client);
         let mut question = Propose { command, id: EncodedWriteId(request.id.into_header()) };
         let (mut is_in_doubt, mut was_expired) = (false, false);
         loop {
             let Exchange { outcome, unanswered } =
-                self.exchange(account, &question, deadline).await;
+                self.exchange(account, user, &question, deadline).await;
             is_in_doubt |= unanswered > 0;
             let failure = match outcome {
                 Ok(Ok(answer)) => return Ok(answer?),

@@ -22,6 +22,7 @@ use super::growth::Growth;
 use super::{Connection, ITEM_BYTES};
 use crate::Namespace;
 use crate::frontend::backend::Backend;
+use crate::frontend::claimant::sender_of;
 use crate::frontend::hangup::Hangup;
 use crate::machine::{Command, Deferral, Rejection, Reply, Step, TtlQuota};
 use crate::model::acl::Credentials;
@@ -232,6 +233,7 @@ impl Connection<'_> {
             Command::Write { epoch: self.epoch, credentials, steps, ttl_quota }
         };
         (self.calls.pinned.propose(&command))
+            .sent_by(sender_of(self.socket.account(), write.credentials.sasl.as_deref()))
             .giving_way_above(if write.is_large() { 0 } else { usize::MAX })
             .waiting(&self.calls.writes.caller)
             .with(in_order(self.epoch, sequence))

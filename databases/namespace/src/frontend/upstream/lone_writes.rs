@@ -8,6 +8,7 @@ use stratum_serving::stream::{Broken, put_record};
 use stratum_stack::Caller as Waiter;
 
 use super::Stream;
+use crate::frontend::claimant::sender_of;
 use crate::frontend::connection::{Growth, in_order};
 use crate::frontend::mailbox::Mailbox;
 use crate::frontend::records::{Call, Caller, down};
@@ -61,8 +62,10 @@ impl Stream {
         let (epoch, credentials) = (caller.epoch, caller.credentials()?);
         let account = self.all.payers.open_account(caller.client, caller.has_certificate);
         let (outbox, waiter) = (self.outbox.clone(), Waiter::default());
+        let user = credentials.sasl.clone();
         let command = Command::Write { epoch, credentials, steps, ttl_quota: None };
         (self.frontend.backend.pinned.by(&account).propose(&command))
+            .sent_by(sender_of(&account, user.as_deref()))
             .giving_way_above(usize::MAX)
             .waiting(&waiter)
             .with(in_order(epoch, sequence))

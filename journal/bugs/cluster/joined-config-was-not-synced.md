@@ -9,5 +9,7 @@ Found by the customer's list: `joined_nodes_lose_their_configs_with_power`, whic
 `small_file::replace` writes aside, syncs, renames and syncs the folder. Configs, `cluster.json`, keys and certificates, the note of revocations, the members file and a store's `current` all go through it.
 Code that also runs on simulated disks has `Disk::replace_whole`, which does the same.
 
+The first version replaced a config that was a symbolic link, where the old code wrote through it. An older test noticed, and the link is now followed.
+
 ## Cost
 Two syncs for each such file.

@@ -65,3 +65,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A store stayed locked after a full disk](store-stayed-locked-after-a-full-disk.md)
 - [A comparison of replicas read the cache, and not the disk](audit-read-the-cache.md)
 - [Restarts put the comparison of replicas off for ever](restarts-put-off-the-audit.md)
+- [With a log on etcd and most replicas dead, writes bore the time of the deaths](writes-bore-the-time-of-an-outage.md)

@@ -57,3 +57,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A drained node went on serving a client whose rights were removed](drained-node-kept-a-revoked-right.md)
 - [A restart during an outage brought a revoked right back, and opened `recover` to anyone](restart-forgot-the-grants.md)
 - [The audit log was neither whole nor true](audit-log-was-neither-whole-nor-true.md)
+- [A client that logged in by password went around a layer's policy](login-went-around-a-layer.md)

@@ -14,7 +14,7 @@ impl Local {
             self.host.sleep(self.settings.history).await;
             if let (Ok(then), Ok(now)) = (then, totals().await)
                 && then.revision > now.compacted.max(1)
-                && let Err(why) = self.propose(Command::Compact(then.revision)).await
+                && let Err(why) = self.propose(None, Command::Compact(then.revision)).await
                 // Another frontend has just done it.
                 && why.code() != tonic::Code::OutOfRange
             {

@@ -147,11 +147,12 @@ impl Log for ShardLog {
         let mut in_line = sequencer.into_iter().chain(up);
         let serving = in_line.clone().find(|&it| !self.node.has_stepped_down(self.log.id(), it));
         let leader = serving.or_else(|| in_line.next()).unwrap_or(NodeId(u32::MAX));
+        let servers = &chain.home().config.servers;
         Members {
             leader,
             quorum: quorum(live.servers.len(), replicas.len()),
+            servers: if servers.is_empty() { &replicas } else { servers }.clone(),
             replicas,
-            servers: chain.home().config.servers.clone(),
         }
     }
 }

@@ -46,7 +46,7 @@ pub(super) async fn poll(peers: &Peers, members: &Members, last: Duration) -> Po
         false => read_wall_clocks(peers, voters, &ReadWallClock, patience).await,
     };
     if readings.len() < majority {
-        return Polled::CutOff;
+        return if members.servers.is_empty() { Polled::Unknown } else { Polled::CutOff };
     }
     let now = host.now();
     // Then this node was paused, or its steady clock has leapt.

@@ -121,8 +121,10 @@ impl Time {
             if self.want() != Some(want) {
                 continue;
             }
-            let is_useful = self.poll_anew().await.is_ok()
-                && (want != Want::Narrow || self.state.lock().clock.is_sure());
+            let is_useful = self.poll_anew().await.is_ok() && {
+                let clock = &self.state.lock().clock;
+                if want == Want::Narrow { clock.is_sure() } else { clock.is_known() }
+            };
             if !is_useful || self.context.propose(&Header::Read(self.reading())).await.is_err() {
                 host.sleep(RETRY_PAUSE).await;
             }

@@ -17,8 +17,10 @@ pub(super) const DISAGREEMENT_MAX: Duration = Duration::from_secs(1);
 pub(super) enum Polled {
     /// What the wall clocks of most of the `voters` showed, each at some moment of the poll.
     Known { walls: Vec<(NodeId, WallTime)>, voters: usize },
-    /// This node was paused, or most of the voters are silent. Even if the log works, a write would bear
-    /// an old time.
+    /// Nothing tells the time, and the log names no servers. A cluster's always names some.
+    Unknown,
+    /// This node was paused, or most of the voters are silent. A stamp could grow old before
+    /// it is committed.
     CutOff,
 }
 

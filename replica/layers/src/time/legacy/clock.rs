@@ -91,23 +91,28 @@ impl Clock {
         is_alone: bool,
     ) {
         let mut reached = self.read().unwrap_or_default().max(log_time);
-        let Polled::Known { mut walls, voters } = polled else { return };
-        // A lone wall clock may be right though it has leapt, as after a pause of its machine.
-        let Bounds { latest, .. } = vote::count(walls.iter().map(|it| it.1), voters);
-        self.restraint.restrain(&mut walls, is_alone, WallTime::default(), now);
-        let bounds = Bounds { latest, ..vote::count(walls.iter().map(|it| it.1), voters) };
-        // Most clocks were ahead at the last poll. What the log has not got of that is forgotten.
-        let were_ahead = self.read_without_lead() > Some(bounds.latest + LEAD_NEGLIGIBLE);
-        // So is a lead that the log no longer shows, since no other node would allow for it.
-        let has_hidden_lead = self.last.is_some_and(|it| it.lead > LEAD_NEGLIGIBLE)
-            && log_time <= bounds.latest + LEAD_NEGLIGIBLE;
-        if were_ahead || has_hidden_lead {
-            reached = log_time;
-            self.counts.clear();
-        }
-        let time = self.counts.earliest(&walls, voters, reached, (began, now));
-        self.latest = bounds.latest;
-        let (lead, is_sure) = (time - bounds.latest, bounds.is_sure());
+        let (time, lead, is_sure) = match (polled, self.last) {
+            (Polled::Known { mut walls, voters }, _) => {
+                // A lone wall clock may be right though it has leapt, as after a pause of its machine.
+                let Bounds { latest, .. } = vote::count(walls.iter().map(|it| it.1), voters);
+                self.restraint.restrain(&mut walls, is_alone, WallTime::default(), now);
+                let bounds = Bounds { latest, ..vote::count(walls.iter().map(|it| it.1), voters) };
+                // Most clocks were ahead at the last poll. What the log has not got of that is forgotten.
+                let were_ahead = self.read_without_lead() > Some(bounds.latest + LEAD_NEGLIGIBLE);
+                // So is a lead that the log no longer shows, since no other node would allow for it.
+                let has_hidden_lead = self.last.is_some_and(|it| it.lead > LEAD_NEGLIGIBLE)
+                    && log_time <= bounds.latest + LEAD_NEGLIGIBLE;
+                if were_ahead || has_hidden_lead {
+                    reached = log_time;
+                    self.counts.clear();
+                }
+                let time = self.counts.earliest(&walls, voters, reached, (began, now));
+                self.latest = bounds.latest;
+                (time, time - bounds.latest, bounds.is_sure())
+            }
+            (Polled::Unknown, Some(last)) => (reached, last.lead, false),
+            _ => return,
+        };
         self.last = Some(LastPoll { began, ended: now, time, lead, is_sure });
     }
 }

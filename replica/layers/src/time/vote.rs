@@ -17,9 +17,9 @@ pub(super) const DISAGREEMENT_MAX: Duration = Duration::from_secs(1);
 pub(super) enum Polled {
     /// What the wall clocks of most of the `voters` showed, each at some moment of the poll.
     Known { walls: Vec<(NodeId, WallTime)>, voters: usize },
-    /// The log may work, and nothing tells the time.
+    /// Nothing tells the time, and the log names no servers. A cluster's always names some.
     Unknown,
-    /// This node was paused, or most of the log's servers are silent. A stamp could grow old before
+    /// This node was paused, or most of the voters are silent. A stamp could grow old before
     /// it is committed.
     CutOff,
 }

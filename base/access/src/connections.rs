@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use stratum_host::{Drain, Gauge, Host, Instant};
 use stratum_types::Principal;
 
+use crate::Shutdown;
 use crate::{Account, Budget, Charge, MemoryLimits};
 
 /// All of Kestrel's 60,000 services may share one certificate, and call one node.
@@ -78,6 +79,7 @@ pub(crate) struct Counted {
     pub fixed_cost: Charge,
     pub principal: Principal,
     pub drain: Drain,
+    pub shutdown: Shutdown,
     /// A quota that the client had reached. The connection then counts against none, and must not last.
     pub beyond: Option<Quota>,
 }
@@ -112,7 +114,7 @@ impl Connections {
     pub fn add(
         self: &Arc<Self>,
         principal: Principal,
-        drain: Drain,
+        (drain, shutdown): (Drain, Shutdown),
         lasting: &Account,
         mut quotas: impl Iterator<Item = Quota>,
     ) -> Counted {
@@ -126,7 +128,7 @@ impl Connections {
         drop(by_client);
         // Those that are turned away must not have others evicted. Their port bounds their number.
         let fixed_cost = lasting.hold(if beyond.is_none() { CONNECTION_BYTES } else { 0 });
-        Counted { connections: self.clone(), fixed_cost, principal, drain, beyond }
+        Counted { connections: self.clone(), fixed_cost, principal, drain, shutdown, beyond }
     }
 
     /// The caller has said nothing yet, so there is no protocol in which to tell it why.

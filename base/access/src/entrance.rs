@@ -12,6 +12,7 @@ use stratum_types::Principal;
 use crate::connections::{Connections, Quota};
 use crate::{
     Budget, ConnectionMemory, Gate, Needs, ONE_CLIENT_CONNECTIONS, Permit, Resource, Right,
+    Shutdown,
 };
 
 /// A node that has just started, and cannot reach the MetaStore, sends clients elsewhere after
@@ -40,6 +41,8 @@ pub struct Entrance {
     pub instance: Option<Arc<str>>,
     pub budget: Budget,
     pub connection_memory: ConnectionMemory,
+    /// Its connections drain when this closes.
+    pub shutdown: Shutdown,
     /// Gets each connection before the port's server does, and may serve it instead.
     pub detour: Option<Box<dyn Fn(Admission) -> Admission + Send + Sync>>,
 }
@@ -47,7 +50,8 @@ pub struct Entrance {
 impl Entrance {
     pub fn new(host: Host, listener: Box<dyn Listener>, gate: Gate) -> Self {
         let (budget, connection_memory) = (gate.budget(), gate.connection_memory());
-        Self { budget, connection_memory, gate: Some((host, gate)), ..listener.into() }
+        let shutdown = gate.shutdown().clone();
+        Self { budget, connection_memory, shutdown, gate: Some((host, gate)), ..listener.into() }
     }
 
     pub fn gate(&self) -> Option<&Gate> {
@@ -79,7 +83,8 @@ impl Entrance {
         let is_relay = self.is_relay;
         let setting = Quota::Setting(self.one_client_connections);
         let share = self.capacity.map(|all| Quota::ShareOfPort(share_of(all)));
-        let (admits_surplus, drain) = (self.surplus_max > 0, self.listener.drain());
+        let (admits_surplus, shutdown) = (self.surplus_max > 0, self.shutdown.clone());
+        let drain = self.listener.drain().or(shutdown.drain().clone());
         let machine = from.rsplit_once(':').map_or(&*from, |(machine, _port)| machine).to_owned();
         let admission = async move {
             let (stream, principal) = handshake.await?;
@@ -119,7 +124,7 @@ impl Entrance {
             );
             let quotas = [Some(setting), share, without_grants, files, memory];
             let quotas = quotas.into_iter().flatten().filter(|_| !is_administrator);
-            let counted = connections.add(principal, drain, &lasting, quotas);
+            let counted = connections.add(principal, (drain, shutdown), &lasting, quotas);
             if let (Some(quota), Some((host, _))) = (counted.beyond, &gate) {
                 connections.report_refusal(host, account.client_name(), quota);
             }
@@ -153,6 +158,7 @@ impl From<Box<dyn Listener>> for Entrance {
             instance: None,
             budget: Budget::default(),
             connection_memory: ConnectionMemory::default(),
+            shutdown: Shutdown::default(),
             detour: None,
         }
     }

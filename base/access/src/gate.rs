@@ -10,7 +10,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::audit::Denials;
 use crate::users::{PasswordChecks, RoleRights, Roles, Users};
-use crate::{Budget, ConnectionMemory, Grant, Keys, Permit, Resource, Right};
+use crate::{Budget, ConnectionMemory, Grant, Keys, Permit, Resource, Right, Shutdown};
 
 /// Clones share it. Whoever keeps it up to date need not begin until a client with a name calls.
 #[derive(Clone, Default)]
@@ -21,6 +21,7 @@ struct Shared {
     holders: Mutex<BTreeMap<Arc<str>, Arc<Holder>>>,
     budget: Mutex<Budget>,
     connection_memory: Mutex<ConnectionMemory>,
+    shutdown: Shutdown,
     needed: Notify,
     is_filled: watch::Sender<bool>,
     /// There are none until they are known.
@@ -68,6 +69,10 @@ impl Holder {
 }
 
 impl Gate {
+    pub fn shutdown(&self) -> &Shutdown {
+        &self.0.shutdown
+    }
+
     /// For a client other than root, it waits until the gate is filled: a refusal is final, so it
     /// must not come of ignorance.
     pub async fn permit(&self, principal: &Principal) -> Permit {

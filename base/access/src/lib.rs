@@ -13,6 +13,7 @@ mod entrance;
 mod gate;
 mod grant;
 mod permit;
+mod shutdown;
 pub mod users;
 
 pub use audit::AUDIT;
@@ -22,3 +23,4 @@ pub use entrance::{Admission, Entrance};
 pub use gate::Gate;
 pub use grant::{CLUSTER, Grant, Keys, Resource, Right};
 pub use permit::{Denied, Need, Needs, Permit};
+pub use shutdown::{Shutdown, ShutdownGuard};

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use stratum_host::Drain;
 use stratum_types::Principal;
 
+use crate::ShutdownGuard;
 use crate::connections::Counted;
 use crate::gate::Holder;
 use crate::users::Bounds;
@@ -94,7 +95,13 @@ impl Permit {
         self.connection.as_ref().is_some_and(|it| it.beyond.is_some())
     }
 
-    /// It is asked for when the node that relays this connection is stopping.
+    /// Keeps the node from stopping. Take it before the first call, begin none once the [drain](Self::drain)
+    /// is asked for, and drop it when the client has its answers.
+    pub fn hold_shutdown(&self) -> Option<ShutdownGuard> {
+        self.connection.as_ref().map(|it| it.shutdown.hold())
+    }
+
+    /// It is asked for when this node or the one that relays the connection is stopping, or its replica has moved.
     pub fn drain(&self) -> &Drain {
         self.connection.as_ref().map_or(&Drain::NEVER, |it| &it.drain)
     }

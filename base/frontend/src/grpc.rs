@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use axum::body::{Body, Bytes};
+use axum::body::{Body, Bytes, HttpBody};
 use axum::http::{HeaderValue, Method, Request, Response, StatusCode, header};
 use axum::response::IntoResponse;
 use futures::future::{BoxFuture, Either, ready};
@@ -22,12 +22,12 @@ use tonic::service::Routes;
 
 use crate::backpressure::{Backpressure, Unanswered};
 use crate::counted_io::CountedIo;
-use crate::draining::Draining;
+use crate::draining::{CLIENT_WAIT, Draining};
 use crate::gathered::Gathered;
-use crate::http::GuardedRouter;
+use crate::http::{GuardedRouter, refuse_as_stopping};
 use crate::inbox::{Inbox, Inboxes};
 use crate::lasting::LastingCalls;
-use crate::replies::{charged_until_sent, with_streamed_replies};
+use crate::replies::{Endless, charged_until_sent, with_streamed_replies};
 use crate::requests::Requests;
 use crate::window::{ForbiddenFrame, SLOTS_OF_STREAM, Window};
 use crate::{head_bytes, http2, until_evicted};
@@ -104,7 +104,8 @@ async fn serve_connection(
 ) -> io::Result<()> {
     let (stream, permit) = admission.await?;
     let (window, account) = (Window::new(&permit), permit.account());
-    let (inboxes, unanswered, lasting, draining) = Default::default();
+    let _guard = permit.hold_shutdown();
+    let (inboxes, unanswered, lasting, open, draining) = Default::default();
     let (host, permit) = (&host, &permit);
     let calls = Calls {
         host,
@@ -116,36 +117,33 @@ async fn serve_connection(
         inboxes,
         unanswered,
         lasting,
+        open,
         draining,
     };
     let serving = async {
         let backpressure = Backpressure::new(host, account, &calls.window, &calls.unanswered);
         let (stream, socket) = Gathered::pair(CountedIo::new(stream, backpressure), account);
-        let greeting = Box::pin(http2::handshake(stream));
-        let mut connection = greeting.await.map_err(io::Error::other)?;
+        let mut drain = permit.drain().until_asked();
+        let mut connection = tokio::select! {
+            biased;
+            // A client that is not greeted sends its calls to its next address.
+            () = &mut drain => return Ok(()),
+            greeted = Box::pin(http2::handshake(stream)) => greeted.map_err(io::Error::other)?,
+        };
         let mut pings = connection.ping_pong().expect("nothing else has taken it");
-        let mut has_sent_goaway = false;
-        loop {
-            let draining = async {
-                permit.drain().until_asked().await;
-                calls.draining.until_time_for_goaway(host).await;
-            };
-            let pinging = async {
-                if has_sent_goaway {
-                    let _turns_will_say_why = calls.draining.release_held_calls(&mut pings).await;
-                }
-                http2::until_silent(host, &mut pings, &calls.window).await;
-            };
-            let turns = poll_fn(|context| calls.take_turn(&mut connection, &socket, context));
-            tokio::select! {
-                biased;
-                () = draining, if !has_sent_goaway => {}
-                served = turns => return served,
-                () = pinging => return Err(io::ErrorKind::TimedOut.into()),
+        let draining = async {
+            drain.await;
+            Box::pin(calls.draining.until_time_for_goaway(host)).await;
+        };
+        tokio::select! {
+            biased;
+            () = draining => {}
+            served = poll_fn(|context| calls.take_turn(&mut connection, &socket, context)) => return served,
+            () = http2::until_silent(host, &mut pings, &calls.window) => {
+                return Err(io::ErrorKind::TimedOut.into());
             }
-            connection.graceful_shutdown();
-            has_sent_goaway = true;
         }
+        Box::pin(calls.send_away(connection, socket, pings)).await
     };
     tokio::select! {
         biased;
@@ -166,10 +164,30 @@ struct Calls<'a> {
     inboxes: Inboxes,
     unanswered: Arc<Unanswered>,
     lasting: LastingCalls,
+    /// Each call has a clone.
+    open: Arc<()>,
     draining: Draining,
 }
 
 impl Calls<'_> {
+    async fn send_away(
+        &self,
+        mut connection: h2::server::Connection<Socket, Bytes>,
+        mut socket: Socket,
+        mut pings: h2::PingPong,
+    ) -> io::Result<()> {
+        connection.graceful_shutdown();
+        tokio::select! {
+            biased;
+            served = poll_fn(|context| self.take_turn(&mut connection, &socket, context)) => served?,
+            () = self.draining.see_off(self.host, &mut pings) => return Ok(()),
+        }
+        // To drop a socket that is still written to resets it, and loses the answers that are not read yet.
+        let mut sink = tokio::io::sink();
+        let _ = self.host.timeout(CLIENT_WAIT, tokio::io::copy(&mut socket, &mut sink)).await;
+        Ok(())
+    }
+
     /// Reads and writes the socket, and leaves no call and no data waiting in `h2`. Each new call runs
     /// as a task, which ends by itself when the connection does.
     fn take_turn(
@@ -214,14 +232,16 @@ impl Calls<'_> {
         if let Err(denied) = permit.check_need(need) {
             return Either::Right(ready(refuse(denied).into_http()).boxed());
         }
-        let hold = permit.drain().is_asked().then(|| Box::pin(self.draining.hold(host)));
-        let is_free = hold.is_none() && Arc::strong_count(&self.draining.open) <= CALLS_FREE;
+        let hold = permit.drain().is_asked().then(|| Box::pin(self.draining.hold()));
+        let is_free = hold.is_none() && Arc::strong_count(&self.open) <= CALLS_FREE;
         let fixed_bytes = if is_free { 0 } else { CALL_BYTES };
-        let open = hold.is_none().then(|| self.draining.open.clone());
+        // Health and reflection have streams of their own making, and change nothing.
+        let is_standard = head.uri.path().starts_with("/grpc.");
+        let owed = (!is_standard).then(|| self.draining.owe(hold.is_some()));
         let account = permit.account().clone();
         let charge = account.hold(fixed_bytes + head_bytes(&head));
-        let of_call = Arc::new((charge, open, window.slots::<SLOTS_OF_STREAM>()));
-        let overhead = (of_call, window.slots::<1>());
+        let of_call = (charge, self.open.clone(), window.slots::<SLOTS_OF_STREAM>());
+        let slot = window.slots::<1>();
         let requests = Requests::new(host, body, permit, need, self.unanswered.begin_call());
         head.extensions.insert(Permit::clone(permit));
         head.extensions.insert(requests.clone());
@@ -238,6 +258,8 @@ impl Calls<'_> {
         };
         Either::Left(answering.map(move |Ok(response)| {
             requests.note_answer_begun();
+            let owed = owed.filter(|_| response.extensions().get::<Endless>().is_none());
+            let overhead = (Arc::new((of_call, owed)), slot);
             with_streamed_replies(response)
                 .map(|body| charged_until_sent(body, account, overhead, Some(requests)))
         }))
@@ -249,15 +271,16 @@ impl Calls<'_> {
         let (router, permit, window) = (self.others.clone(), self.permit.clone(), &self.window);
         let (account, is_stopping) = (permit.account().clone(), permit.drain().is_asked());
         let charge = account.hold(CALL_BYTES + head_bytes(&head));
-        let open = (!is_stopping).then(|| self.draining.open.clone());
-        let of_call = Arc::new((charge, open, window.slots::<SLOTS_OF_STREAM>()));
-        let overhead = (of_call, window.slots::<1>());
+        let of_call = (charge, self.open.clone(), window.slots::<SLOTS_OF_STREAM>());
+        let (owed, slot) = (self.draining.owe(is_stopping), window.slots::<1>());
         Box::pin(async move {
             let response = match router {
                 None => StatusCode::UNSUPPORTED_MEDIA_TYPE.into_response(),
-                Some(_) if is_stopping => StatusCode::SERVICE_UNAVAILABLE.into_response(),
+                Some(_) if is_stopping => refuse_as_stopping(),
                 Some(router) => router.answer(&permit, Request::from_parts(head, body)).await,
             };
+            let owed = response.body().size_hint().exact().map(|_| owed);
+            let overhead = (Arc::new((of_call, owed)), slot);
             response.map(|body| charged_until_sent(body, account, overhead, None))
         })
     }

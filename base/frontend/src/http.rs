@@ -5,6 +5,8 @@ use std::future::poll_fn;
 use std::net::Ipv4Addr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Poll;
 
 use axum::Router;
 use axum::body::{Body, Bytes, HttpBody};
@@ -101,6 +103,9 @@ pub async fn serve_http(host: Host, mut entrance: Entrance, router: Router) -> I
 
 pub(crate) async fn attend(host: Host, admission: Admission, router: GuardedRouter) {
     let Ok((stream, permit)) = admission.await else { return };
+    // A caller that comes while the node stops may still ask how it is, and is not waited for.
+    let (guard, is_late) = (permit.hold_shutdown(), permit.drain().is_asked());
+    let (_guard, is_streaming) = (guard.filter(|_| !is_late), AtomicBool::new(false));
     // What has been read since the last answer, as far as hyper may be keeping it.
     let buffered = Mutex::new(permit.account().hold(0));
     let stream = CountedIo::new(stream, |bytes: usize| {
@@ -109,25 +114,42 @@ pub(crate) async fn attend(host: Host, admission: Admission, router: GuardedRout
         buffered.set(bytes);
     });
     let guarded = service_fn(|request: Request<Incoming>| async {
-        let (response, account) = (router.answer(&permit, request).await, permit.account().clone());
+        is_streaming.store(false, Relaxed);
+        let response = match is_late && !request.method().is_safe() {
+            true => {
+                let (head, body) = request.into_parts();
+                discard_if_small(body, &head.headers).await;
+                refuse_as_stopping()
+            }
+            false => router.answer(&permit, request).await,
+        };
+        is_streaming.store(response.body().size_hint().exact().is_none(), Relaxed);
+        let account = permit.account().clone();
         buffered.lock().set(0);
         Ok::<_, Infallible>(response.map(|body| charged_until_sent(body, account, (), None)))
     });
     let mut http = http1::Builder::new();
-    let mut connection =
-        pin!(http.max_buf_size(BUFFER_BYTES_MAX).serve_connection(TokioIo::new(stream), guarded));
-    let mut drain = pin!(permit.drain().until_asked().fuse());
+    http.max_buf_size(BUFFER_BYTES_MAX).keep_alive(!is_late);
+    let mut connection = pin!(http.serve_connection(TokioIo::new(stream), guarded));
+    let (mut drain, mut is_draining) = (permit.drain().until_asked(), is_late);
     let serving = poll_fn(|context| {
-        if drain.poll_unpin(context).is_ready() {
+        if !is_draining && drain.poll_unpin(context).is_ready() {
             connection.as_mut().graceful_shutdown();
+            is_draining = true;
         }
-        connection.poll_unpin(context)
+        let has_ended = connection.poll_unpin(context).is_ready();
+        // A stream may never end, and is resumed elsewhere.
+        if has_ended || is_draining && is_streaming.load(Relaxed) {
+            Poll::Ready(())
+        } else {
+            Poll::Pending
+        }
     });
     tokio::select! {
         biased;
         () = until_evicted(&host, &permit) => {}
         () = permit.until_narrowed() => {}
-        _ = permit.account().schedule(&host, serving) => {}
+        () = permit.account().schedule(&host, serving) => {}
     }
 }
 
@@ -166,6 +188,10 @@ async fn discard_if_small(mut body: impl RequestBody, headers: &HeaderMap) {
     {
         while let Some(Ok(_)) = body.frame().await {}
     }
+}
+
+pub(crate) fn refuse_as_stopping() -> Response {
+    failed(StatusCode::SERVICE_UNAVAILABLE, "unavailable", crate::stopping().message())
 }
 
 fn forbidden(why: impl std::fmt::Display) -> Response {

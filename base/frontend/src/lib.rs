@@ -27,6 +27,7 @@ mod unread;
 mod window;
 
 pub use aside::run_aside;
+pub use draining::stopping;
 pub use fields::count_fields;
 pub use framed::{Frame, FramedSocket};
 pub use grpc::{permit_of, refuse, serve_grpc};
@@ -35,7 +36,7 @@ pub use health::Health;
 pub use http::{Identify, serve_http};
 pub use lasting::{Lasting, admit_lasting};
 pub use replies::{
-    Encode, adopt_framed, encode_protobuf, send_replies, send_reply, stream_replies,
+    Encode, adopt_framed, encode_protobuf, send_replies, send_reply, stream_answers, stream_replies,
 };
 pub use requests::{Requests, requests_of};
 pub use shared_port::serve_grpc_and_http;

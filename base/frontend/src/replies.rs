@@ -30,6 +30,10 @@ type Messages<T> = BoxStream<'static, Result<T, Status>>;
 #[derive(Clone)]
 struct Streamed(Arc<Mutex<Option<Body>>>);
 
+/// In a response's extensions: it may never end, so a connection that drains does not wait for it.
+#[derive(Clone)]
+pub(crate) struct Endless;
+
 /// Appends a message to a frame.
 pub type Encode<T> = fn(T, &mut Vec<u8>);
 
@@ -54,7 +58,9 @@ pub fn send_replies<T: Send + 'static>(
     if_unread: Code,
     encode: Encode<T>,
 ) -> Response<Body> {
-    response(ended_if_unread(host, Framer::new(messages, encode), if_unread))
+    let mut response = response(ended_if_unread(host, Framer::new(messages, encode), if_unread));
+    response.extensions_mut().insert(Endless);
+    response
 }
 
 pub fn send_reply(message: impl Message + 'static) -> Response<Body> {
@@ -65,6 +71,18 @@ pub fn send_reply(message: impl Message + 'static) -> Response<Body> {
 /// [`send_replies`], for a method of a generated server. The messages go past tonic, which would
 /// keep a buffer the size of the largest for as long as the stream lasts.
 pub fn stream_replies<T: Send + 'static, Declared: Send + 'static>(
+    host: &Host,
+    messages: Messages<T>,
+    encode: Encode<T>,
+) -> tonic::Response<Messages<Declared>> {
+    let mut response = stream_answers(host, messages, encode);
+    response.extensions_mut().insert(Endless);
+    response
+}
+
+/// The same, for a stream that carries writes. A connection that [drains](stratum_access::Permit::drain)
+/// waits for it, so it must then take no more, answer what it has taken, and end.
+pub fn stream_answers<T: Send + 'static, Declared: Send + 'static>(
     host: &Host,
     messages: Messages<T>,
     encode: Encode<T>,

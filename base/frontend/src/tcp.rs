@@ -31,7 +31,7 @@ pub trait Protocol: Send + Sync + 'static {
     /// Keep it below the process's limit of open files, with room for the store and the peers.
     fn connections_max(&self) -> usize;
 
-    /// While this is false, new connections are closed at once.
+    /// While this is false, new connections are closed at once. So they are while the node stops.
     fn is_open(&self) -> bool;
 
     /// Serves one connection, in its client's share of the thread. It must check the caller's
@@ -181,7 +181,7 @@ pub async fn serve_tcp(
             host.sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        if !protocol.is_open() {
+        if !protocol.is_open() || entrance.shutdown.is_closed() {
             continue;
         }
         number += 1;

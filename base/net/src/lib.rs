@@ -7,6 +7,7 @@
 mod calls;
 mod dial;
 mod duplicate_id;
+mod flush;
 mod frame;
 mod handshake;
 mod health;

@@ -358,6 +358,10 @@ impl Peers {
         }
     }
 
+    pub(crate) fn all_links(&self) -> Vec<Arc<Link>> {
+        self.shared.links.read().values().cloned().collect()
+    }
+
     pub(crate) fn set_dormant_links_aside(&self) {
         self.shared.active_links.lock().retain(|_, link| !link.is_dormant());
     }

@@ -123,6 +123,10 @@ impl<D: Database> Directory<D> for Node {
         self.format()
     }
 
+    fn shutdown(&self) -> stratum_access::Shutdown {
+        self.gate().shutdown().clone()
+    }
+
     fn meters(&self) -> Meters {
         self.usage().meters.clone()
     }

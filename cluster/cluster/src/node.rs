@@ -73,8 +73,6 @@ struct Inner {
     loglets: Arc<Loglets>,
     /// Whether the node is about to stop.
     departure: watch::Sender<bool>,
-    /// The same, and only relayed connections have receivers.
-    relays_departure: watch::Sender<bool>,
     /// Why the cluster will not have it, if it will not.
     refusal: watch::Sender<Option<String>>,
     map: RwLock<Map>,
@@ -143,7 +141,6 @@ impl Node {
             settings,
             peers,
             departure: watch::Sender::new(false),
-            relays_departure: watch::Sender::new(false),
             refusal: watch::Sender::default(),
             gate: Gate::default(),
             usage: Usage::default(),
@@ -294,10 +291,6 @@ impl Node {
 
     pub(crate) fn departure(&self) -> &watch::Sender<bool> {
         &self.0.departure
-    }
-
-    pub(crate) fn relays_departure(&self) -> &watch::Sender<bool> {
-        &self.0.relays_departure
     }
 
     pub(crate) fn storage(&self) -> &Storage {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use stratum_access::Shutdown;
 use stratum_stack::{Database, Dataset, DatasetId, Failure, Format, Handle, Notes};
 use stratum_types::{LogId, NodeId};
 
@@ -78,6 +79,11 @@ pub trait Directory<D: Database>: Send + Sync {
     /// Where the node counts its clients' calls.
     fn meters(&self) -> Meters {
         Meters::default()
+    }
+
+    /// The gate that the node closes when it is to stop.
+    fn shutdown(&self) -> Shutdown {
+        Shutdown::default()
     }
 
     /// A number that changes with each recovery, in which shards may lose what they had applied.

@@ -28,6 +28,9 @@ pub(crate) trait Job<D: Database>: Wire + Sync {
     const IS_WRITE: bool = false;
     /// It ends work that was let in earlier, so an overloaded node takes it too.
     const IS_NEVER_SHED: bool = false;
+    /// Its sender could not tell what became of it, if its answer were lost. So a node that is stopping
+    /// takes no more of these, and waits for those that it has.
+    const OWES_ANSWER: bool = Self::IS_WRITE;
 
     type Output: Wire;
 

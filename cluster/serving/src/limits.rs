@@ -35,6 +35,10 @@ pub(crate) fn unconfirmed() -> Failure {
         .because("the write is not confirmed yet; send it again with the same WriteId")
 }
 
+pub(crate) fn stopping() -> Failure {
+    FailureKind::Unavailable.because("a node is stopping, and did nothing; retry shortly")
+}
+
 pub(crate) fn overloaded() -> Failure {
     FailureKind::Overloaded.because("overloaded; back off")
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures::FutureExt;
-use stratum_access::{Account, Budget};
+use stratum_access::{Account, Budget, Shutdown};
 use stratum_host::Host;
 use stratum_net::Peers;
 use stratum_stack::{ClientId, Database, Failure, Format, Handle, Place};
@@ -54,6 +54,7 @@ pub(crate) struct Shared<D: Database> {
     pub peers: Peers,
     pub directory: Arc<dyn Directory<D>>,
     pub budget: Budget,
+    pub shutdown: Shutdown,
     pub lookup: Lookup,
     pub channels: Channels,
     pub outages: Outages,
@@ -89,6 +90,7 @@ impl<D: Database> Served<D> {
     ) -> Self {
         let shared = Arc::new(Shared {
             lookup: Lookup::start(&host, directory.clone()),
+            shutdown: directory.shutdown(),
             channels: Channels::default(),
             outages: Outages::default(),
             referrals: Referrals::default(),

@@ -23,3 +23,5 @@ pub const MESSAGE_BYTES_MAX: usize = 16 << 20;
 const BATCH_BYTES_MAX: usize = 1 << 20;
 /// The metadata in which a node that does not host a log names those that do.
 const HOSTS_KEY: &str = "stratum-hosts";
+/// The metadata with which a node ends a stream of appends, if it has taken none of the unanswered.
+const UNTAKEN_KEY: &str = "stratum-untaken";

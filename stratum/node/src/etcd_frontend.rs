@@ -6,14 +6,13 @@ use stratum_access::Entrance;
 use stratum_access::users::TokenKey;
 use stratum_cluster::{Instance, InstanceFrontend, Node};
 use stratum_frontend::serve_grpc_and_http;
-use stratum_host::{Gauge, Host, Listener, Metrics};
+use stratum_host::{Host, Listener, Metrics};
 use stratum_kv::Kv;
 use stratum_kv::frontend::{Auth, Frontend, RequestLimits, Settings};
 use stratum_serving::Served;
 use stratum_serving::stream::Payers;
 use stratum_stack::{Handle, Priority, Replica};
 use stratum_types::LogId;
-use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::config::{Config, Port};
@@ -51,25 +50,19 @@ impl InstanceFrontend for EtcdFrontend {
         instance: &Instance,
         served: Served<Kv>,
         entrance: impl FnOnce() -> Entrance + Send,
-        mut departure: watch::Receiver<bool>,
     ) {
         let (host, entrance) = (served.host().clone(), entrance());
         let shard = served.instance_shard().expect("it reaches only that instance");
         let (frontend, _open) = Frontend::open_gateway(served, self.settings(instance, shard));
         let metrics = host.metrics().labelled("shard", shard).labelled("via", "gateway");
-        let (own, open) = (frontend.clone(), count_connections(&entrance, metrics));
-        let seeing_off = async move {
-            let _ = departure.wait_for(|&is_leaving| is_leaving).await;
-            own.until_drained(|| open.get() > 0).await;
-        };
-        futures::join!(self.serve_port(host, frontend, None, entrance), seeing_off);
+        count_connections(&entrance, metrics);
+        self.serve_port(host, frontend, None, entrance).await;
     }
 }
 
-fn count_connections(entrance: &Entrance, metrics: Metrics) -> Gauge {
+fn count_connections(entrance: &Entrance, metrics: Metrics) {
     let open = metrics.gauge("kv_connections", "Open connections to the etcd API");
-    entrance.count_connections_in(open.clone());
-    open
+    entrance.count_connections_in(open);
 }
 
 impl EtcdFrontend {

@@ -8,7 +8,6 @@ use stratum_host::{Listener, real};
 use stratum_namespace::{Namespace, frontend};
 use stratum_serving::{Served, Share};
 use stratum_stack::Handle;
-use tokio::sync::watch;
 
 use super::config::{Config, Port};
 
@@ -62,9 +61,8 @@ impl InstanceFrontend for ZooKeeperFrontend {
         instance: &Instance,
         served: Served<Namespace>,
         entrance: impl FnOnce() -> Entrance + Send,
-        departure: watch::Receiver<bool>,
     ) {
-        frontend::serve_as_gateway(served, entrance(), self.settings(instance), departure).await;
+        frontend::serve_as_gateway(served, entrance(), self.settings(instance)).await;
     }
 }
 

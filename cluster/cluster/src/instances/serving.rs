@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stratum_access::Entrance;
-use stratum_host::{Drain, Host, Instant, Listener, Task};
+use stratum_host::{Host, Instant, Listener, Task};
 use stratum_serving::{InstancePort, Served, Share};
 use stratum_stack::{Database, Handle, Replica};
 use stratum_types::{LogId, Principal};
@@ -45,14 +45,12 @@ pub trait InstanceFrontend: Send + Sync + 'static {
     }
 
     /// Serves the gateway's share of one instance's clients. `entrance` makes the way in, and
-    /// until it is called the instance's clients are relayed. `departure` says when the node is to
-    /// stop, which then waits for it to be dropped.
+    /// until it is called the instance's clients are relayed.
     fn serve_as_gateway(
         &self,
         _instance: &Instance,
         _served: Served<Self::Database>,
         _entrance: impl FnOnce() -> Entrance + Send,
-        _departure: watch::Receiver<bool>,
     ) -> impl Future<Output = ()> + Send {
         async {}
     }
@@ -117,8 +115,7 @@ impl<F: InstanceFrontend> Instances<F> {
         instance: Instance,
     ) -> (InstancePort<F::Database>, Vec<Task>) {
         let served = self.node.serve(&self.host, None).on_shard(shard).named(name_of(&instance));
-        let departure = self.node.relays_departure().clone();
-        let (entry, relaying) = InstancePort::start(served.clone(), shard, departure, |listener| {
+        let (entry, relaying) = InstancePort::start(served.clone(), shard, |listener| {
             self.entrance(&instance, listener)
         });
         let gateway = self.clone().serve_gateway(instance.clone(), served.clone(), entry.clone());
@@ -144,17 +141,9 @@ impl<F: InstanceFrontend> Instances<F> {
         served: Served<F::Database>,
         entry: InstancePort<F::Database>,
     ) {
-        let (departure, staying) = (self.node.relays_departure(), watch::Sender::new(()));
-        let drain = Drain::once_dropped(&staying);
-        let draining = async {
-            let _ = departure.subscribe().wait_for(|&is_leaving| is_leaving).await;
-            drop(staying);
-        };
         let share = self.frontend.gateways_share();
-        let entrance = || self.entrance(&instance, entry.gateway_listener(share, drain));
-        let serving =
-            self.frontend.serve_as_gateway(&instance, served, entrance, departure.subscribe());
-        futures::join!(draining, serving);
+        let entrance = || self.entrance(&instance, entry.gateway_listener(share));
+        self.frontend.serve_as_gateway(&instance, served, entrance).await;
     }
 
     async fn serve_replicas(
@@ -190,6 +179,7 @@ impl<F: InstanceFrontend> Instances<F> {
     fn entrance(&self, instance: &Instance, listener: Box<dyn Listener>) -> Entrance {
         let mut entrance = self.frontend.entrance(listener);
         entrance.instance = name_of(instance);
+        entrance.shutdown = self.node.gate().shutdown().clone();
         entrance
     }
 

@@ -76,6 +76,12 @@ impl Node {
             .ok()
     }
 
+    /// Whether a shard has replicas elsewhere that are staying, and enough of them to go on.
+    pub(crate) async fn can_others_serve(&self, replica: &stratum_stack::Replica) -> bool {
+        let (group, shard) = (replica.members().replicas.clone(), Some(replica.shard()));
+        self.choose_successor(&group, shard, Fitness::FailedElsewhere).await.is_some()
+    }
+
     /// One of the fittest of `group`, if it is fit enough and a majority has disks to finish with.
     /// Among those it leads the least, so that one death does not cost a failover and an election.
     async fn choose_successor(

@@ -22,7 +22,7 @@ use stratum_types::{NodeId, wire};
 use super::messages::{Batch, Jobs, Outcomes, lane};
 use super::{has_room, until_room};
 use crate::job::{Job, Target};
-use crate::limits::{TURN_BYTES_MAX, over_budget};
+use crate::limits::{TURN_BYTES_MAX, over_budget, stopping};
 use crate::{Kind, Served};
 
 /// A job is held as it was decoded, and again as a proposal or as a copy for another thread.
@@ -64,6 +64,10 @@ pub(super) fn serve<D: Database, J: Job<D>, const IS_LARGE: bool>(
     let way_back =
         Arc::new(WayBack { peers: peers.clone(), lane: lane(IS_LARGE), posting, makers });
     peers.serve(move |from, Batch::<IS_LARGE>(jobs), responder| {
+        let guard = match J::OWES_ANSWER.then(|| served.shared.shutdown.admit()) {
+            Some(None) => return responder.reply(&refuse_all::<J::Output>(jobs.count, stopping())),
+            guard => guard,
+        };
         let account = match jobs.payer.as_str() {
             "" => served.shared.budget.open_account(&format!("forwarded by {from}")),
             client => served.shared.budget.open_account(client),
@@ -82,6 +86,7 @@ pub(super) fn serve<D: Database, J: Job<D>, const IS_LARGE: bool>(
         let deadline = host.now() + patience;
         // A turn has limits of its own. Under tokio's, most jobs would be polled in vain.
         let working = tokio::task::unconstrained(async move {
+            let _guard = guard;
             let doing =
                 do_batch::<D, J, IS_LARGE>(&served, (&way_back, from), jobs, charge, responder);
             // The sender finds the jobs that have no outcome by then to be lost.

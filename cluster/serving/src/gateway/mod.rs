@@ -18,8 +18,8 @@ use stratum_access::Entrance;
 use stratum_host::{Connection, Drain, Handshake, Host, Listener, Task};
 use stratum_net::{Handler, Peers, TunnelHandler};
 use stratum_stack::{Database, Feature, Handle};
-use stratum_types::{LogId, NodeId, Principal};
-use tokio::sync::{mpsc, watch};
+use stratum_types::{LogId, Principal};
+use tokio::sync::mpsc;
 
 use self::legacy::upstreams::Upstreams;
 use self::legacy::{draining, relay, surplus, upstreams};
@@ -46,9 +46,6 @@ struct Shared<D: Database> {
     to_gateway: Mutex<Option<Gateway>>,
     to_relay: Arrivals,
     upstreams: Upstreams,
-    departure: watch::Sender<bool>,
-    /// The nodes whose frontends have undertaken to close this node's tunnels.
-    draining: Mutex<Vec<NodeId>>,
 }
 
 /// Which connections a gateway gets.
@@ -63,7 +60,6 @@ pub enum Share {
 struct Gateway {
     arrivals: Arrivals,
     share: Share,
-    drain: Drain,
 }
 
 type Arrivals = mpsc::UnboundedSender<Arrival>;
@@ -93,20 +89,16 @@ impl<D: Database> Clone for InstancePort<D> {
 impl<D: Database> InstancePort<D> {
     /// It relays for as long as the task is kept. Relayed connections take this node's files and
     /// memory too, so they pass an `entrance` here as well as the frontend's.
-    ///
-    /// Set `departure` when the node is to stop. Each relayed connection keeps a receiver of it until it
-    /// has had its answers.
     pub fn start(
         served: Served<D>,
         shard: LogId,
-        departure: watch::Sender<bool>,
         entrance: impl FnOnce(Box<dyn Listener>) -> Entrance,
     ) -> (Self, Task) {
         let (to_relay, arrivals) = mpsc::unbounded_channel();
         let listener =
             ArrivalListener { arrivals, ration: None, drain: Drain::NEVER, _for_relays: None };
         let peers = served.shared.peers.about_name(&format!("{}/{shard}", D::NAME));
-        let (to_frontend, connections, to_gateway, upstreams, draining) = Default::default();
+        let (to_frontend, connections, to_gateway, upstreams) = Default::default();
         let shared = Arc::new(Shared {
             served,
             shard,
@@ -116,8 +108,6 @@ impl<D: Database> InstancePort<D> {
             to_gateway,
             to_relay,
             upstreams,
-            departure,
-            draining,
         });
         let task = shared.host().spawn(shared.clone().keep_relaying(entrance(Box::new(listener))));
         (Self(shared), task)
@@ -147,10 +137,9 @@ impl<D: Database> InstancePort<D> {
         })
     }
 
-    /// For the gateway. Its connections `drain` so.
-    pub fn gateway_listener(&self, share: Share, drain: Drain) -> Box<dyn Listener> {
+    pub fn gateway_listener(&self, share: Share) -> Box<dyn Listener> {
         let (to_gateway, arrivals) = mpsc::unbounded_channel();
-        *self.0.to_gateway.lock() = Some(Gateway { arrivals: to_gateway, share, drain });
+        *self.0.to_gateway.lock() = Some(Gateway { arrivals: to_gateway, share });
         Box::new(ArrivalListener { arrivals, ration: None, drain: Drain::NEVER, _for_relays: None })
     }
 
@@ -194,7 +183,7 @@ impl<D: Database> Shared<D> {
 
     async fn pass_on(&self, arrival: Arrival) {
         let (to, drain) = match Box::pin(self.gateway()).await {
-            Some(Gateway { arrivals, drain, .. }) => (arrivals, drain),
+            Some(Gateway { arrivals, .. }) => (arrivals, Drain::NEVER),
             None => match self.serving_frontend() {
                 Some(frontend) => (frontend, self.connections.lock().drain_of(self.peers.me())),
                 None => (self.to_relay.clone(), Drain::NEVER),

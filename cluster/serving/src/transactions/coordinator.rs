@@ -123,6 +123,8 @@ impl<D: Database> Call<D> {
         };
         let took = (decision.is_ok() && self.parts() > 1 && !self.has_waited)
             .then(|| self.served.host().now() - began);
+        // Before the answer, with which the node may stop. Parts that are left would hold their partitions.
+        let _guard = committed.is_some().then(|| self.served.shared.shutdown.hold());
         drop(told.send(decision.and_then(transacted)));
         let Self { parts, served, replica, .. } = self;
         drop(parts);
@@ -305,10 +307,10 @@ impl<D: Database> Coordinating<D> {
     /// Only for an attempt whose Decide can no longer be accepted.
     fn abort(mut self) {
         let (served, attempt) = (self.served.for_node(), self.attempt.id);
-        let host = served.host().clone();
+        let (host, guard) = (served.host().clone(), served.shared.shutdown.hold());
         let abort = move |place| served.clone().finish(attempt, Ending::Abort(place, None));
         let aborting = async move {
-            let mut finishing = Few::default();
+            let (_guard, mut finishing) = (guard, Few::default());
             loop {
                 self.taken.drain(..).for_each(|place| finishing.push(abort(place)));
                 tokio::select! {

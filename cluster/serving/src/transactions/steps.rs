@@ -110,6 +110,7 @@ impl<D: Database> Job<D> for Finish {
     const NAME: &'static str = "serving.finish";
     const IS_WRITE: bool = true;
     const IS_NEVER_SHED: bool = true;
+    const OWES_ANSWER: bool = false;
     type Output = ();
 
     async fn run(&self, served: &Served<D>, replica: &Handle<D>) -> Result<(), Failure> {
@@ -131,6 +132,7 @@ impl<D: Database> Job<D> for Finish {
 impl<D: Database> Job<D> for Resolve {
     const NAME: &'static str = "serving.resolve";
     const IS_WRITE: bool = true;
+    const OWES_ANSWER: bool = false;
     /// There is none if the coordinator was still at work. It has most likely ended the intent since.
     type Output = Option<Ending>;
 

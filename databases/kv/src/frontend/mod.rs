@@ -159,13 +159,6 @@ impl Frontend {
         (frontend, task)
     }
 
-    /// For a gateway whose node has begun to drain its connections. Ends when the node may stop.
-    pub async fn until_drained(&self, has_connections: impl Fn() -> bool) {
-        if let Route::Gateway(gateway, _) = &self.route {
-            gateway.until_drained(has_connections).await;
-        }
-    }
-
     /// The same frontend, at a client's expense.
     pub fn for_client(&self, account: Account) -> Arc<Self> {
         let route = match &self.route {

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::pin::pin;
 use std::time::Duration;
 
+use stratum_access::ShutdownGuard;
 use stratum_access::users::Login;
 use stratum_access::{Account, Permit, Right};
 use stratum_frontend::{Caller, Closed, FramedSocket, Protocol};
@@ -28,6 +29,9 @@ const HELLO_WAIT: Duration = Duration::from_secs(10);
 const HELLO_BYTES_MAX: usize = 1024;
 /// How long a client may take over the last bytes that it is sent.
 const FAREWELL_WAIT: Duration = Duration::from_secs(5);
+/// How long a node that is stopping waits for a client to read its last answers. To drop the socket of one
+/// that still sends would reset it, and lose them.
+const LINGER: Duration = Duration::from_millis(750);
 /// A connection that never logged in counts against its address for this much longer. That limits
 /// how fast a stranger can open sessions, and guess passwords.
 const STRANGER_PAUSE: Duration = Duration::from_secs(2);
@@ -52,7 +56,7 @@ impl<B: Backend> Protocol for Frontend<B> {
     async fn converse(&self, caller: Caller<'_>) {
         let Caller { mut socket, permit, address, greeted } = caller;
         let mut is_stranger = *permit.principal() == Principal::Unauthenticated;
-        let mut is_served = false;
+        let (mut is_served, mut guard) = (false, None);
         let Err(why) = async {
             may_say_hello(permit).then_some(()).ok_or(Hangup::Denied)?;
             let hello = self.hear_hello(&mut socket, Some(permit).filter(|_| !is_stranger)).await?;
@@ -62,7 +66,7 @@ impl<B: Backend> Protocol for Frontend<B> {
             // Boxed, since every idle connection would otherwise keep room for it.
             let (mut connection, login) =
                 Box::pin(self.welcome(&mut socket, hello, address, permit)).await?;
-            is_served = true;
+            (is_served, guard) = (true, permit.hold_shutdown());
             let mut of_user = None;
             if let Some(login) = login {
                 of_user = Some(login.permit.clone());
@@ -79,8 +83,9 @@ impl<B: Backend> Protocol for Frontend<B> {
         self.note_hangup(why);
         let owes_greeting = !is_served && socket.unsent_bytes() > 0;
         if owes_greeting || matches!(why, Hangup::Finished | Hangup::Unavailable) {
-            self.close(&mut socket, permit).await;
+            self.close(&mut socket, permit, guard.take()).await;
         }
+        drop(guard);
         if is_stranger {
             drop(socket);
             self.host().sleep(STRANGER_PAUSE).await;
@@ -100,7 +105,7 @@ impl<B: Backend> Protocol for Frontend<B> {
                 if let Ok(Some(_)) = self.log_in_to_resume(&mut socket, hello, permit).await {
                     self.backend.keep_alive(session, socket.account().client_name());
                 }
-                self.close(&mut socket, permit).await;
+                self.close(&mut socket, permit, None).await;
             }
         }
         self.note_hangup(Hangup::Full);
@@ -117,11 +122,20 @@ impl<B: Backend> Frontend<B> {
         self.traffic.hung_up(why);
     }
 
-    async fn close(&self, socket: &mut FramedSocket, permit: &Permit) {
+    async fn close(
+        &self,
+        socket: &mut FramedSocket,
+        permit: &Permit,
+        guard: Option<ShutdownGuard>,
+    ) {
         let closing = async {
             socket.close().await?;
             let is_staying = self.is_open() && !permit.drain().is_asked();
-            if is_staying { Ok(()) } else { socket.linger().await }
+            if is_staying || self.host().timeout(LINGER, socket.linger()).await.is_ok() {
+                return Ok(());
+            }
+            drop(guard);
+            socket.linger().await
         };
         let _ = self.host().timeout(FAREWELL_WAIT, closing).await;
     }

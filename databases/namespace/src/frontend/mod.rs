@@ -40,7 +40,6 @@ use stratum_serving::Served;
 use stratum_serving::stream::Payers;
 use stratum_stack::{Database, Handle};
 use stratum_types::LogId;
-use tokio::sync::watch;
 
 pub use self::browse::{IsListed, Look, Sight};
 use self::data_size::DataSize;
@@ -135,7 +134,6 @@ pub async fn serve(
 }
 
 /// Like [`serve`], from any replica of the instance of `served`. This node need have none.
-/// Once `departure` is true, it takes no more connections, and keeps that until the rest have drained.
 ///
 /// # Panics
 /// If the node has not heard of the instance's shard.
@@ -143,7 +141,6 @@ pub async fn serve_as_gateway(
     served: Served<Namespace>,
     entrance: impl Into<Entrance>,
     settings: Settings,
-    departure: watch::Receiver<bool>,
 ) {
     let served = served.metered_by_frontend();
     let (entrance, shard) = (entrance.into(), served.instance_shard().expect("a known instance"));
@@ -152,12 +149,7 @@ pub async fn serve_as_gateway(
     let frontend = Frontend::new(&served, backend, hub, traffic, &entrance, settings);
     let (host, same, streaming) = (frontend.host(), frontend.clone(), frontend.clone());
     let _streaming = host.spawn(async move { streaming.backend.uplink.run(&*streaming).await });
-    let _keeping_up = host.spawn(async move {
-        futures::join!(
-            same.hub.keep_notifying(same.host()),
-            same.backend.see_clients_off(departure)
-        );
-    });
+    let _notifying = host.spawn(async move { same.hub.keep_notifying(same.host()).await });
     serve_tcp(host, entrance, frontend.clone(), &frontend.traffic.connections).await;
 }
 

@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use futures::{FutureExt, Stream};
 use prost::{DecodeError, Message};
-use stratum_frontend::{Requests, permit_of, requests_of};
-use stratum_host::Instant;
+use stratum_frontend::{Requests, permit_of, requests_of, stopping};
+use stratum_host::{Instant, UntilAsked};
 use stratum_serving::{Backlog, Kind};
 use stratum_table_api::Batch;
 use stratum_table_api::limits::{MESSAGE_BYTES_MAX, WRITE_BYTES_MAX};
@@ -40,6 +40,8 @@ const EMPTY_MESSAGE: [u8; 5] = [0; 5];
 pub(super) struct Pipeline {
     backlog: Backlog<Requests, Status>,
     exchange: Exchange,
+    /// From then on it refuses calls, and it ends once those that it has taken are answered.
+    drain: UntilAsked,
     /// The last turn stopped at a limit, so other tasks go first.
     is_busy: bool,
     /// A write that ended the last turn, with how long it will take to decode.
@@ -59,7 +61,8 @@ impl Pipeline {
         let exchange = Exchange::new(frontend, permit.clone());
         let messages = requests_of(&request, MESSAGE_BYTES_MAX);
         let backlog = Backlog::new(messages, sort_calls, exchange.served());
-        Self { exchange, backlog, is_busy: false, wide_write: None }
+        let drain = permit.drain().until_asked();
+        Self { exchange, backlog, drain, is_busy: false, wide_write: None }
     }
 
     /// Each is [framed](stratum_table_api::BatchWriter::take_framed).
@@ -119,8 +122,12 @@ impl Pipeline {
     fn poll_turn(&mut self, context: &mut Context) -> Poll<()> {
         let now = self.exchange.served().host().now();
         self.is_busy |= !self.backlog.fill(self.exchange.served(), now, context);
+        let is_draining = self.drain.poll_unpin(context).is_ready();
+        if is_draining && self.exchange.is_settled() && self.backlog.ended().is_none() {
+            self.backlog.end_with(stopping());
+        }
         let wanted_calls = self.exchange.wants_calls();
-        if wanted_calls && let Err(error) = self.take_calls(now) {
+        if wanted_calls && let Err(error) = self.take_calls(now, is_draining) {
             self.backlog.end_with(Failure::malformed(&error).into());
         }
         self.backlog.account();
@@ -130,8 +137,8 @@ impl Pipeline {
         if self.is_busy || has_news { Poll::Ready(()) } else { Poll::Pending }
     }
 
-    fn take_calls(&mut self, now: Instant) -> Result<(), DecodeError> {
-        let Self { backlog, exchange, wide_write, is_busy } = self;
+    fn take_calls(&mut self, now: Instant, is_draining: bool) -> Result<(), DecodeError> {
+        let Self { backlog, exchange, wide_write, is_busy, .. } = self;
         let (mut served, mut bytes, mut shed, mut is_full) = (0, 0, 0, false);
         while !is_full && let Some(message) = backlog.front(now) {
             exchange.arrived = message.arrived;
@@ -139,6 +146,9 @@ impl Pipeline {
             while !is_full && let Some(call) = Batch::take_item(&mut rest)? {
                 if message.kind.is_some_and(|kind| kind != kind_of(call)) {
                     shed += 1;
+                } else if is_draining {
+                    shed += 1;
+                    turn_away(exchange, Code::Unavailable.because(stopping().message()), call)?;
                 } else if message.is_shed {
                     shed += 1;
                     exchange.shed(TagOnly::decode(call)?.tag);

@@ -9,7 +9,8 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use prost::Message;
 use stratum_access::{Keys, Right};
 use stratum_frontend::{
-    Lasting, admit_lasting, adopt_framed, encode_protobuf, permit_of, stream_replies,
+    Lasting, admit_lasting, adopt_framed, encode_protobuf, permit_of, stream_answers,
+    stream_replies,
 };
 use stratum_layers::sessions::SessionId;
 use stratum_serving::{Frontends, Kind};
@@ -114,7 +115,7 @@ impl TableStore for Service {
 
     async fn pipeline(&self, request: Request<Streaming<Batch>>) -> Answer<Self::PipelineStream> {
         let pipeline = Pipeline::new(self.0.clone(), request);
-        Ok(stream_replies(&self.0.host, pipeline.into_replies().boxed(), adopt_framed))
+        Ok(stream_answers(&self.0.host, pipeline.into_replies().boxed(), adopt_framed))
     }
 
     async fn list_tables(

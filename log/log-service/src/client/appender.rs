@@ -12,7 +12,7 @@ use tonic::{Status, Streaming};
 
 use super::{Log, Stub};
 use crate::pb::{self, Code, Failure, outcome};
-use crate::{AppendRequest, BATCH_BYTES_MAX, BATCH_ENTRIES_MAX};
+use crate::{AppendRequest, BATCH_BYTES_MAX, BATCH_ENTRIES_MAX, UNTAKEN_KEY};
 
 type Tell = oneshot::Sender<Result<Position, Failure>>;
 type Queue = mpsc::Receiver<(Bytes, Tell)>;
@@ -89,7 +89,9 @@ async fn carry(
         ending = receive(&mut outcomes, &unanswered) => ending,
     };
     let status = ending.err().unwrap_or_else(|| Status::unavailable("it ended the stream"));
-    fail(unanswered.into_inner(), &Code::OutcomeUnknown.because(log.leave(&status)));
+    let is_untaken = status.metadata().contains_key(UNTAKEN_KEY);
+    let code = if is_untaken { Code::Refused } else { Code::OutcomeUnknown };
+    fail(unanswered.into_inner(), &code.because(log.leave(&status)));
 }
 
 /// Sends whatever is queued as one message, whenever the stream has room.

@@ -9,17 +9,18 @@ use futures::future::{BoxFuture, Fuse};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
-use stratum_access::{Account, Charge};
-use stratum_host::{Host, Share};
+use stratum_access::{Charge, Permit};
+use stratum_host::{Host, Share, UntilAsked};
 use stratum_log::{AppendError, VirtualLog};
 use stratum_types::{ClientId, Position};
 use tokio::sync::Notify;
 use tonic::Status;
+use tonic::metadata::MetadataValue;
 
 use super::congestion::{InFlight, SharedWindow};
 use super::{AdmitToDisk, outage};
 use crate::pb::outcome;
-use crate::{AppendRequest, BATCH_ENTRIES_MAX, failure, pb};
+use crate::{AppendRequest, BATCH_ENTRIES_MAX, UNTAKEN_KEY, failure, pb};
 
 /// With this much unanswered, a stream is not read.
 const UNANSWERED_BYTES_MAX: usize = 16 << 20;
@@ -39,8 +40,9 @@ pub(super) fn outcomes(
     admit_to_disk: AdmitToDisk,
     congestion: Arc<SharedWindow>,
     requests: Requests,
-    account: &Account,
+    permit: &Permit,
 ) -> impl Stream<Item = Result<pb::Outcomes, Status>> + use<> {
+    let account = permit.account();
     let ((slots, oldest_decided, waiting, ending), charge) = (Default::default(), account.hold(0));
     let window = Arc::new(Window { slots, oldest_decided, charge: Mutex::new(charge) });
     let outage = outage::until_lasting(host.clone(), log.clone()).boxed().fuse();
@@ -52,6 +54,7 @@ pub(super) fn outcomes(
         has_answered: false,
         log,
         outage,
+        drain: permit.drain().until_asked(),
         admit_to_disk,
         congestion,
         requests,
@@ -75,6 +78,7 @@ struct Appending {
     has_answered: bool,
     log: VirtualLog,
     outage: Fuse<BoxFuture<'static, Status>>,
+    drain: UntilAsked,
     admit_to_disk: AdmitToDisk,
     congestion: Arc<SharedWindow>,
     requests: Requests,
@@ -113,6 +117,7 @@ impl Appending {
             tokio::select! {
                 biased;
                 why = &mut self.outage => self.give_up(why),
+                () = &mut self.drain, if self.ending.is_none() => self.take_no_more(),
                 () = self.window.oldest_decided.notified() => {}
                 () = opened, if !self.waiting.is_empty() => {}
                 _ = async { self.host.timeout(Share::CHECK, self.granted.notified()).await },
@@ -128,6 +133,12 @@ impl Appending {
         self.share = None;
         self.window.decide_all_as_unknown();
         self.ending.get_or_insert(Err(why));
+    }
+
+    fn take_no_more(&mut self) {
+        let mut status = stratum_frontend::stopping();
+        status.metadata_mut().insert(UNTAKEN_KEY, MetadataValue::from_static("true"));
+        (self.waiting, self.share, self.ending) = (VecDeque::new(), None, Some(Err(status)));
     }
 
     fn receive(&mut self, request: Option<Result<AppendRequest, Status>>) {

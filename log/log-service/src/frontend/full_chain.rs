@@ -156,7 +156,14 @@ impl OneLog {
         let window = Frontend::new(self.clone()).windows.of(&self.host, &self.log);
         let (admit, account) = (self.disk_admission(LOG).unwrap(), budget.open_account("client"));
         let (host, log) = (self.host.clone(), self.log.clone());
-        Box::pin(append::outcomes(host, log, admit, window, requests, &account))
+        Box::pin(append::outcomes(
+            host,
+            log,
+            admit,
+            window,
+            requests,
+            &Permit::UNLIMITED.charging(account),
+        ))
     }
 
     async fn append(&self) -> Result<u64, String> {

@@ -15,7 +15,9 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use prost::Message;
 use stratum_access::{Keys, Need, Permit, Resource, Right};
-use stratum_frontend::{encode_protobuf, permit_of, refuse, requests_of, stream_replies};
+use stratum_frontend::{
+    encode_protobuf, permit_of, refuse, requests_of, stream_answers, stream_replies,
+};
 use stratum_host::Turns;
 use stratum_log::VirtualLog;
 use stratum_types::{LogId, Position};
@@ -97,9 +99,9 @@ impl Logs for Frontend {
         let (id, admit_to_disk) = (log.id(), self.node.disk_admission(log.id()).ok_or_else(gone)?);
         let host = self.node.host().for_clients();
         let window = self.windows.of(&host, &log);
-        let outcomes =
-            append::outcomes(host, log, admit_to_disk, window, requests, permit.account());
-        Ok(self.while_hosted(id, outcomes))
+        let outcomes = append::outcomes(host, log, admit_to_disk, window, requests, permit);
+        let host = self.node.host().for_clients();
+        Ok(stream_answers(&host, self.while_hosted(id, outcomes), encode_protobuf))
     }
 
     type FollowStream = Answers<pb::Entries>;
@@ -113,7 +115,8 @@ impl Logs for Frontend {
         let (id, host) = (log.id(), self.node.host().for_clients());
         let follower =
             Follower { host, log, account, unreserved_reads: self.unreserved_reads.clone() };
-        Ok(self.while_hosted(id, follower.entries(Position(from), until)))
+        let entries = self.while_hosted(id, follower.entries(Position(from), until));
+        Ok(stream_replies(&self.node.host().for_clients(), entries, encode_protobuf))
     }
 
     async fn get_bounds(&self, request: Request<pb::Name>) -> Answer<pb::Bounds> {
@@ -201,7 +204,7 @@ impl Frontend {
         &self,
         shard: LogId,
         answers: impl Stream<Item = Result<T, Status>> + Send + 'static,
-    ) -> Response<Answers<T>> {
+    ) -> Answers<T> {
         let (node, mut answers) = (self.node.clone(), Box::pin(answers));
         let mut gone = Box::pin(async move { node.until_not_hosting(shard).await });
         let mut has_ended = false;
@@ -215,7 +218,7 @@ impl Frontend {
             }
             answers.poll_next_unpin(context)
         });
-        stream_replies(&self.node.host().for_clients(), guarded.boxed(), encode_protobuf)
+        guarded.boxed()
     }
 }
 

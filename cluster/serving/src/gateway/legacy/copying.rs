@@ -10,33 +10,22 @@ use stratum_access::Account;
 use stratum_host::{Connection, Host};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::PATIENCE;
-
 /// A buffer starts small, since most connections are idle, and grows while reads fill it.
 const BUFFER_BYTES_MIN: usize = 2 << 10;
 const BUFFER_BYTES_MAX: usize = 64 << 10;
 /// The most that a request that has been passed on gets for its answer, once the connection is to end.
 const ANSWER_WAIT: Duration = Duration::from_millis(750);
-/// Once this node is leaving: how long requests are still passed on, for a client that has not heeded
-/// its frontend, and how long the last of them then have for their answers.
-const DRAIN_WAIT: Duration = Duration::from_millis(250);
-const LAST_ANSWER_WAIT: Duration = Duration::from_millis(600);
-/// How much longer they are passed on to a frontend that drains, which may hold GOAWAY back for 500 ms.
-const GOAWAY_WAIT: Duration = Duration::from_millis(500);
 /// How long an idle client gets to close its side. One that has lately sent a request gets `ANSWER_WAIT`.
 /// To drop a socket that is still written to resets it, and loses the answers that are not read yet.
 const LINGER: Duration = Duration::from_millis(100);
 
-/// Ends when the frontend closes, or either side fails. Once this node is `leaving`, a frontend that
-/// `will_close` gets as long as a call may take, and any other little time.
+/// Ends when the frontend closes, or either side fails.
 /// A client that has only stopped writing still gets its answers.
 pub(in crate::gateway) async fn copy_both_ways(
     host: &Host,
     account: &Account,
     client: Box<dyn Connection>,
     frontend: &mut Box<dyn Connection>,
-    leaving: impl Future<Output = ()>,
-    will_close: impl Fn() -> bool,
 ) {
     let (mut from_client, mut to_client) = tokio::io::split(client);
     let (from_frontend, to_frontend) = tokio::io::split(frontend);
@@ -45,29 +34,10 @@ pub(in crate::gateway) async fn copy_both_ways(
     {
         let requests = pin!(async {
             let note_request = || *last_request.lock() = host.now();
-            let copying = async {
-                if copy(&mut from_client, to_frontend, account, note_request).await.is_ok() {
-                    std::future::pending().await
-                }
-            };
-            let passing_on = async {
-                leaving.await;
-                host.sleep(DRAIN_WAIT).await;
-                if will_close() {
-                    host.sleep(GOAWAY_WAIT).await;
-                }
-            };
-            tokio::select! {
-                biased;
-                () = passing_on => {
-                    host.sleep(LAST_ANSWER_WAIT).await;
-                    if will_close() {
-                        let answered_by = *last_request.lock() + PATIENCE;
-                        host.sleep_until(answered_by).await;
-                    }
-                }
-                () = copying => await_answers().await,
+            if copy(&mut from_client, to_frontend, account, note_request).await.is_ok() {
+                std::future::pending().await
             }
+            await_answers().await;
         });
         let answers = pin!(copy(from_frontend, &mut to_client, account, || ()));
         select(answers, requests).await;

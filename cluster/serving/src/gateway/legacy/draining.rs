@@ -26,7 +26,7 @@ impl Message for AwaitWrites {
 }
 
 impl Request for AwaitWrites {
-    /// Whether the relay may close them itself.
+    /// It is always false.
     type Reply = bool;
 }
 
@@ -53,13 +53,8 @@ impl Relays {
 
 impl<D: Database> Shared<D> {
     pub(in crate::gateway) async fn drain_when_leaving(self: Arc<Self>) {
-        let _ = self.departure.subscribe().changed().await;
+        self.served.shared.shutdown.drain().until_asked().await;
         let nodes = self.upstreams.nodes_in_use().into_iter();
-        let ask = async |node| {
-            if self.peers.call_unlimited(node, &AwaitWrites).await == Ok(false) {
-                self.draining.lock().push(node);
-            }
-        };
-        join_all(nodes.map(&ask)).await;
+        join_all(nodes.map(|node| self.peers.call_unlimited(node, &AwaitWrites))).await;
     }
 }

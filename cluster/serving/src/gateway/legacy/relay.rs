@@ -95,9 +95,8 @@ impl<D: Database> Shared<D> {
             && is_hello(&early);
         let (rest, output) = tokio::io::split(stream);
         let stream = Box::new(tokio::io::join(io::Cursor::new(early).chain(rest), output));
-        let mut departure = self.departure.subscribe();
-        if let Some((node, mut tunnel, mut in_use)) =
-            reached.filter(|_| !is_abandoned && !*departure.borrow())
+        if let Some((_, mut tunnel, mut in_use)) = reached.filter(|_| !is_abandoned)
+            && let Some(_guard) = self.served.shared.shutdown.admit()
         {
             self.host().mark("serving.relayed");
             let help = "Connections that this node passes on to a node with a replica";
@@ -105,16 +104,8 @@ impl<D: Database> Shared<D> {
             open.inc();
             let _counted = stratum_host::Task::stopped_by(move || _ = open.dec());
             let _charge = permit.lasting_account().hold(TUNNEL_BYTES);
-            let (account, leaving) = (permit.account(), departure.changed().map(drop));
-            let will_close = || self.draining.lock().contains(&node);
-            let copying = copy_both_ways(
-                self.host(),
-                account,
-                stream,
-                &mut tunnel.stream,
-                leaving,
-                will_close,
-            );
+            let account = permit.account();
+            let copying = copy_both_ways(self.host(), account, stream, &mut tunnel.stream);
             tokio::select! {
                 biased;
                 _ = in_use.changed() => {}

@@ -36,9 +36,6 @@ const ROUND_TRIPS_TO_MOVE: u32 = 12;
 const WAIT_WHEN_CUT_OFF: Duration = Duration::from_millis(150);
 /// In each tick.
 const UNSUBSCRIBED_MAX: usize = 8192;
-/// A node that is to stop gives idle clients this long to heed GOAWAY, which may be held back for 750 ms.
-const DRAIN_WAIT: Duration = Duration::from_millis(1350);
-const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) struct Gateway {
     host: Host,
@@ -92,14 +89,6 @@ impl Gateway {
     /// Since a replica that was in touch with its shard last heard from here.
     pub fn time_unconfirmed(&self) -> Duration {
         self.host.now() - self.uplink.confirmed()
-    }
-
-    /// Ends when a node that has begun to drain its connections may stop.
-    pub async fn until_drained(&self, has_connections: impl Fn() -> bool) {
-        let deadline = self.host.now() + DRAIN_WAIT;
-        while has_connections() && (self.host.now() < deadline || !self.calls.lock().is_empty()) {
-            self.host.sleep(DRAIN_CHECK_INTERVAL).await;
-        }
     }
 }
 

@@ -34,9 +34,6 @@ const RENEWAL_INTERVAL_MAX: Duration = Duration::from_secs(2);
 /// The answer to a lone call may have so many bytes without credit. With more in flight each gets less.
 const ROOM_MAX: usize = 32 << 10;
 const ROOM_MIN: usize = 1 << 10;
-/// How long after its last request a client may still be reading answers, and sending more. To drop its
-/// socket then would reset it, and lose them.
-const LINGER: Duration = Duration::from_millis(750);
 
 pub(in crate::frontend) struct RemoteCalls {
     channel: u64,
@@ -222,7 +219,7 @@ impl Serve for Remote {
         let (backend, account, calls) =
             (&this.frontend.backend, this.socket.account(), &this.calls);
         let RemoteCalls { stream, channel, .. } = *calls;
-        backend.close_channel(channel, calls.heard + LINGER);
+        backend.close_channel(channel);
         let is_close_sent = this.is_closing && calls.sent_until == this.begun;
         let lane = Lane::new(account.client_name(), channel);
         backend.uplink.post(|outbox| {

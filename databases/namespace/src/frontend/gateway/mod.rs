@@ -9,20 +9,17 @@ mod windows;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use stratum_access::Account;
-use stratum_host::Instant;
 use stratum_serving::hub::Walk;
 use stratum_serving::stream::{Broken, Downstream, Lane, Record, Uplink, records};
 use stratum_serving::{PATIENCE, Served};
 use stratum_stack::{Answer, Format};
 use stratum_types::{LogId, NodeId, wire};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 
 pub(super) use self::inbox::Inbox;
 pub(super) use self::windows::Window;
@@ -41,14 +38,12 @@ use crate::model::{ConnectionEpoch, SessionId};
 
 /// In each tick.
 const UNWATCHED_MAX: usize = 8192;
-const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) struct Remote {
     pub uplink: Uplink<Namespace>,
     pub windows: Windows,
     served: Served<Namespace>,
     channels: Mutex<Channels>,
-    is_leaving: AtomicBool,
 }
 
 #[derive(Default)]
@@ -63,34 +58,16 @@ struct Channels {
     walk: Option<Walk>,
     /// Those that have yet to come, oldest first.
     late_restrictions: VecDeque<(NoticeName, Arc<Unread>)>,
-    /// A node that is stopping waits until then, for clients that are still reading their last answers.
-    stays_until: Instant,
 }
 
 impl Remote {
     pub fn new(served: Served<Namespace>, shard: LogId) -> Self {
-        let (windows, channels, is_leaving) = Default::default();
-        Self { uplink: Uplink::new(served.clone(), shard), windows, served, channels, is_leaving }
+        let (windows, channels) = Default::default();
+        Self { uplink: Uplink::new(served.clone(), shard), windows, served, channels }
     }
 
-    /// Keeps a node that is to stop from stopping, until its connections have drained.
-    pub async fn see_clients_off(&self, mut departure: watch::Receiver<bool>) {
-        if departure.wait_for(|&is_leaving| is_leaving).await.is_ok() {
-            self.is_leaving.store(true, Relaxed);
-            while !self.channels.lock().inboxes.is_empty() {
-                self.served.host().sleep(DRAIN_CHECK_INTERVAL).await;
-            }
-            let stays_until = self.channels.lock().stays_until;
-            self.served.host().sleep_until(stays_until).await;
-        }
-    }
-
-    pub fn close_channel(&self, channel: u64, stay_until: Instant) {
-        let mut channels = self.channels.lock();
-        channels.inboxes.remove(&channel);
-        if self.is_leaving.load(Relaxed) {
-            channels.stays_until = channels.stays_until.max(stay_until);
-        }
+    pub fn close_channel(&self, channel: u64) {
+        self.channels.lock().inboxes.remove(&channel);
     }
 
     /// It is lost if there is no stream just now.
@@ -171,7 +148,7 @@ impl Drop for OpenQuestion<'_> {
 
 impl Backend for Remote {
     fn is_open(&self) -> bool {
-        !self.is_leaving.load(Relaxed)
+        true
     }
 
     fn node(&self) -> NodeId {

@@ -21,7 +21,6 @@ use stratum_serving::testing::{serve_alone, serve_among};
 use stratum_stack::testing::TestShard;
 use stratum_stack::{Applied, Entry, FailureKind, Layer, LayerTxn, Parts, Proposal, Stack};
 use stratum_types::{BootId, DiskId, Incarnation, NodeId};
-use tokio::sync::watch;
 
 use super::client::{Client, Refusal, Session, TIMEOUT};
 
@@ -144,7 +143,7 @@ async fn start_gateway(sim: &Sim, node: u32, settings: frontend::Settings, budge
     let listener = host.network().listen(&format!("g{node}:2181")).await.unwrap();
     let mut entrance = Entrance::from(listener);
     entrance.budget = budget;
-    host.spawn(frontend::serve_as_gateway(served, entrance, settings, watch::channel(false).1))
+    host.spawn(frontend::serve_as_gateway(served, entrance, settings))
 }
 
 pub fn address(node: u32) -> String {
@@ -181,8 +180,8 @@ impl Cluster {
                 Route::ByOwnGateway => {
                     let served = serve_among(&host, shard.peers(node), own, all, Budget::default());
                     let listener = host.network().listen(&format!("n{node}:2182")).await.unwrap();
-                    let (same, staying) = (served.clone(), watch::channel(false).1);
-                    let gateway = frontend::serve_as_gateway(same, listener, settings, staying);
+                    let same = served.clone();
+                    let gateway = frontend::serve_as_gateway(same, listener, settings);
                     frontends.push(host.spawn(gateway));
                     served
                 }

@@ -25,7 +25,6 @@ use stratum_namespace::{Namespace, frontend};
 use stratum_serving::Served;
 use stratum_stack::{Handle, Replica, Stack};
 use stratum_types::{LogId, NodeId};
-use tokio::sync::watch;
 
 use self::lock::Lock;
 use self::registers::{ALWAYS_THERE, RECEIPTS};
@@ -88,7 +87,6 @@ impl InstanceFrontend for AnyInstance {
         instance: &Instance,
         served: Served<Namespace>,
         entrance: impl FnOnce() -> Entrance + Send,
-        departure: watch::Receiver<bool>,
     ) {
         let entrance = match self.0 {
             Entry::Replicas | Entry::ReplicasAndRelays => return,
@@ -98,7 +96,7 @@ impl InstanceFrontend for AnyInstance {
             }
             Entry::ReplicasAndGateways | Entry::Gateways => entrance(),
         };
-        frontend::serve_as_gateway(served, entrance, Default::default(), departure).await;
+        frontend::serve_as_gateway(served, entrance, Default::default()).await;
     }
 }
 

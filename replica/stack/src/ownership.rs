@@ -51,6 +51,10 @@ pub struct Ownership {
     /// The first dataset that was made on this child shard. The store that it was forked from had no
     /// row of that, or of any later one.
     first_admitted: Option<DatasetId>,
+    /// It is about to be dropped, and takes no proposer's command. A recovery or a restore opens it again.
+    pub is_closed: bool,
+    /// The datasets for which a [configuration is due](crate::DueConfiguration). From format 9 on.
+    pub(crate) outdated: BTreeSet<DatasetId>,
 }
 
 pub(crate) static UNDIVIDED: Ownership = Ownership {
@@ -59,12 +63,15 @@ pub(crate) static UNDIVIDED: Ownership = Ownership {
     has_dependant: false,
     dropped: BTreeMap::new(),
     first_admitted: None,
+    is_closed: false,
+    outdated: BTreeSet::new(),
 };
 
 impl Ownership {
     /// What a child shard starts with, when this one gives it `slices`.
     pub fn for_child(&self, slices: Vec<Slice>) -> Self {
-        Self { inherited: Some(slices), dropped: self.dropped.clone(), ..Self::default() }
+        let (dropped, outdated) = (self.dropped.clone(), self.outdated.clone());
+        Self { inherited: Some(slices), dropped, outdated, ..Self::default() }
     }
 
     /// What lets a child shard have a part of a dataset that was made after its fork. `None` if that
@@ -111,6 +118,11 @@ impl Ownership {
         self.inherited.is_none() && self.ceded.is_empty() && self.dropped.is_empty()
     }
 
+    /// Whether a loss has left it without some dataset's settings or drop, which it has yet to apply.
+    pub fn is_outdated(&self) -> bool {
+        !self.outdated.is_empty()
+    }
+
     /// Whether it was born of a split.
     pub(crate) fn is_child(&self) -> bool {
         self.inherited.is_some()
@@ -131,7 +143,7 @@ impl Ownership {
     }
 
     /// Those that no split has made another shard's, whether or not the dataset is dropped.
-    pub(crate) fn hashes_kept(&self, dataset: DatasetId) -> RangeInclusive<u64> {
+    pub fn hashes_kept(&self, dataset: DatasetId) -> RangeInclusive<u64> {
         let is_of_it = |slice: &&Slice| slice.dataset == dataset;
         let Some((first, last)) = self.first_hashes(dataset) else { return NO_HASHES };
         let ceded = self.ceded.iter().map(|(slice, _)| slice).filter(is_of_it);

@@ -49,6 +49,13 @@ impl Users {
         self
     }
 
+    /// Those users then cannot log in by SASL until their passwords are set again.
+    pub fn forget_sealed(&mut self) {
+        for password in self.passwords_mut().filter(|it| it.sealed_md5.is_some()) {
+            (password.digest_md5, password.sealed_md5) = (Some(Hex::default()), None);
+        }
+    }
+
     /// Passwords that another key has sealed stay so.
     pub fn unseal(&mut self, key: &SealingKey) {
         for password in self.passwords_mut() {

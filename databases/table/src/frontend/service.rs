@@ -65,7 +65,8 @@ impl TableStore for Service {
             let Frontends { readers, writers } = self.0.served.frontends_of_shard(range.shard);
             pb::Route { first_hash: range.first_hash, last_hash: range.last_hash, readers, writers }
         });
-        Ok(Response::new(request.get_ref().answer(routes.collect())))
+        let answer = request.get_ref().answer(routes.collect());
+        Ok(Response::new(pb::RoutesResponse { cluster: self.0.cluster(), ..answer }))
     }
 
     async fn get(&self, request: Request<pb::GetRequest>) -> Answer<shallow::GetResponse> {
@@ -151,7 +152,7 @@ impl TableStore for Service {
         let pb::DropTableRequest { table, if_id } = request.get_ref();
         let (tables, action) = (self.tables_for(&request)?, format!("drop table {table}"));
         let dropping = tables.drop_table(table, *if_id).map_err(Status::from);
-        let dropped = permit_of(&request).audited(action, dropping).await?;
+        let dropped = permit_of(&request).audited_if(action, dropping, |&it| it).await?;
         Ok(Response::new(pb::DropTableResponse { dropped }))
     }
 
@@ -177,7 +178,8 @@ impl TableStore for Service {
         let change = |tables: Tables| async move { tables.drop_index(table, column).await };
         let dropping = tables.change_at(table, *if_revision, change).map_err(Status::from);
         let action = format!("drop index {column} of table {table}");
-        let (dropped, other_revision) = permit_of(&request).audited(action, dropping).await?;
+        let (dropped, other_revision) =
+            permit_of(&request).audited_if(action, dropping, |it| it.0).await?;
         Ok(Response::new(pb::DropIndexResponse { dropped, other_revision }))
     }
 
@@ -205,7 +207,8 @@ impl TableStore for Service {
         let change = |tables: Tables| async move { tables.drop_global_index(table, columns).await };
         let dropping = tables.change_at(table, *if_revision, change).map_err(Status::from);
         let action = format!("drop global index {} of table {table}", columns.join(" "));
-        let (dropped, other_revision) = permit_of(&request).audited(action, dropping).await?;
+        let (dropped, other_revision) =
+            permit_of(&request).audited_if(action, dropping, |it| it.0).await?;
         Ok(Response::new(pb::DropIndexResponse { dropped, other_revision }))
     }
 

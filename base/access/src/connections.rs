@@ -8,8 +8,7 @@ use parking_lot::Mutex;
 use stratum_host::{Drain, Gauge, Host, Instant};
 use stratum_types::Principal;
 
-use crate::Shutdown;
-use crate::{Account, Budget, Charge, MemoryLimits};
+use crate::{Account, Budget, Charge, MemoryLimits, Shutdown};
 
 /// All of Kestrel's 60,000 services may share one certificate, and call one node.
 pub const ONE_CLIENT_CONNECTIONS: usize = 100_000;

@@ -5,11 +5,10 @@ use std::sync::Arc;
 use stratum_host::Drain;
 use stratum_types::Principal;
 
-use crate::ShutdownGuard;
 use crate::connections::Counted;
 use crate::gate::Holder;
 use crate::users::Bounds;
-use crate::{Account, Grant, Resource, Right};
+use crate::{Account, Grant, Resource, Right, ShutdownGuard};
 
 /// It follows the client's grants as they change. Without TLS, asking it costs one branch.
 #[derive(Clone)]

@@ -55,3 +55,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Peers over half a second away were found silent after each ping](far-peers-flapped.md)
 - [A layer that was off on the home shard alone was off on every new shard](home-shards-switches-spread.md)
 - [A loss of power emptied the configs that `node join` had written](joined-config-was-not-synced.md)
+- [A stopping node went by sleeps, and dropped the answers to what it had forwarded](stopping-went-by-sleeps.md)

@@ -4,9 +4,8 @@ use std::net::SocketAddr;
 use std::pin::pin;
 use std::time::Duration;
 
-use stratum_access::ShutdownGuard;
 use stratum_access::users::Login;
-use stratum_access::{Account, Permit, Right};
+use stratum_access::{Account, Permit, Right, ShutdownGuard};
 use stratum_frontend::{Caller, Closed, FramedSocket, Protocol};
 use stratum_types::Principal;
 

@@ -148,7 +148,7 @@ impl Pipeline {
                     shed += 1;
                 } else if is_draining {
                     shed += 1;
-                    turn_away(exchange, Code::Unavailable.because(stopping().message()), call)?;
+                    turn_away(exchange, Code::Refused.because(stopping().message()), call)?;
                 } else if message.is_shed {
                     shed += 1;
                     exchange.shed(TagOnly::decode(call)?.tag);

@@ -25,6 +25,7 @@ use stratum_namespace::{Namespace, frontend};
 use stratum_serving::Served;
 use stratum_stack::{Handle, Replica, Stack};
 use stratum_types::{LogId, NodeId};
+use tokio::sync::watch;
 
 use self::lock::Lock;
 use self::registers::{ALWAYS_THERE, RECEIPTS};

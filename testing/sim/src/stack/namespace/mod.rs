@@ -88,7 +88,6 @@ impl InstanceFrontend for AnyInstance {
         instance: &Instance,
         served: Served<Namespace>,
         entrance: impl FnOnce() -> Entrance + Send,
-        departure: watch::Receiver<bool>,
     ) {
         let entrance = match self.0 {
             Entry::Replicas | Entry::ReplicasAndRelays => return,
@@ -98,7 +97,7 @@ impl InstanceFrontend for AnyInstance {
             }
             Entry::ReplicasAndGateways | Entry::Gateways => entrance(),
         };
-        frontend::serve_as_gateway(served, entrance, Default::default(), departure).await;
+        frontend::serve_as_gateway(served, entrance, Default::default()).await;
     }
 }
 

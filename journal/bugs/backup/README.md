@@ -71,3 +71,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [The log that was kept for the archive filled the disks](kept-log-filled-the-disks.md)
 - [A snapshot on its way kept a dropped table's space](snapshot-kept-a-dropped-tables-space.md)
 - [Restores took no notice of room](restores-ignored-room.md)
+- [One slow node lengthened restored rows' TTLs](slow-node-lengthened-restored-ttls.md)
+- [A restore took an earlier table or instance of the same name](restore-took-an-earlier-namesake.md)

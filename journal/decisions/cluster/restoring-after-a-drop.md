@@ -31,7 +31,7 @@ A restore or a recovery opens the shard again. `closing` has the token floor, so
 
 ## The backup's own cluster is asked
 An archive that is behind looks as if the table were still there. So the command asks the cluster what became of the name, and has it ship at once if the archive does not show that yet.
-This also finds a later table of that name which is in no point. A restore into another cluster has nobody to ask, and prints the time that it has.
+This also finds a later table of that name which is in no point. A restore into another cluster has nobody to ask, and [goes by the IDs in the maps](../../bugs/backup/restore-took-an-earlier-namesake.md).
 
 ## What it costs
 An instance's drop takes one more write to the MetaStore, and with a backup one entry and one object more. Each command that is applied tests one more flag.

@@ -101,7 +101,9 @@ async fn begin(
 async fn load(State(restores): State<Restores>, body: Bytes) -> Reply {
     let loading = async {
         let (table, rows): (DatasetId, Vec<SavedRow>) = decode(&body)?;
-        restores.restorer.load(table, &rows).await
+        let polled = restores.node.poll_members_clocks().await;
+        let now = polled.map_err(|why| FailureKind::Unavailable.because(why))?.earliest;
+        restores.restorer.load(table, &rows, now).await
     };
     reply(loading.await.map_err(explain_drop))
 }

@@ -1,4 +1,4 @@
-//! Polls the wall clocks of the MetaStore's members. They only label and expire points.
+//! Polls the wall clocks of the MetaStore's members. They label and expire points, and tell what a restored row has left.
 
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ const SPREAD_NEGLIGIBLE: Duration = Duration::from_millis(20);
 
 impl Node {
     /// The true time was between the bounds, unless most of those clocks are wrong.
-    pub(super) async fn poll_members_clocks(&self) -> Result<Bounds, String> {
+    pub async fn poll_members_clocks(&self) -> Result<Bounds, String> {
         let (peers, members) = (self.peers(), self.meta().status().members);
         let may_answer =
             members.iter().filter(|&&member| !peers.health_if_watched(member).is_down());

@@ -43,6 +43,41 @@ pub(super) struct Found {
     pub is_dropped: bool,
     /// A later map that cannot be read.
     pub lost_map: Option<u64>,
+    /// Some dataset or instance has come and gone since, and is in no map. It may have had the name.
+    pub has_unseen_successor: bool,
+}
+
+/// What the maps after some point show of the datasets or instances that were made since.
+#[derive(Default)]
+pub(super) struct LaterMaps {
+    /// The IDs of those that any has.
+    seen: BTreeSet<u32>,
+    last_dataset_id: u32,
+    dropped_shards: BTreeSet<LogId>,
+}
+
+impl LaterMaps {
+    pub fn add(&mut self, named: &Named, map: &SavedMap) {
+        match named {
+            Named::Dataset { .. } => {
+                self.seen
+                    .extend(map.datasets.values().flat_map(BTreeMap::values).map(|it| it.id.0));
+                self.last_dataset_id = self.last_dataset_id.max(map.last_dataset_id);
+            }
+            Named::Instance(_) => {
+                self.seen.extend(map.shards.keys().map(|shard| shard.0));
+                self.dropped_shards.extend(&map.dropped_shards);
+            }
+        }
+    }
+
+    /// Whether one was made after `map`, and after the one with this `id` there, that none of them has.
+    pub fn miss_any_since(&self, map: &SavedMap, id: u32) -> bool {
+        let shards = self.dropped_shards.difference(&map.dropped_shards).map(|shard| shard.0);
+        let shards = shards.filter(|&shard| shard > id && !map.shards.contains_key(&LogId(shard)));
+        let mut made = (map.last_dataset_id + 1..=self.last_dataset_id).chain(shards);
+        made.any(|id| !self.seen.contains(&id))
+    }
 }
 
 /// Which backup a restored dataset comes from.
@@ -93,6 +128,11 @@ impl Contents {
             None if fate.is_some_and(|it| it.last > Some(found.id)) => {
                 Some("a later one had that name, and is in no restore point".into())
             }
+            None if found.has_unseen_successor
+                && fate.is_none_or(|it| it.last != Some(found.id)) =>
+            {
+                Some("a later one is in no restore point, and may have had that name".into())
+            }
             None => None,
         };
         let (chosen, lack) = match named {
@@ -116,7 +156,10 @@ impl Contents {
                 (chosen, (!is_closed).then(|| lack.to_owned()))
             }
         };
-        Ok(Restorable { shortfall: doubt.or(lack), ..chosen })
+        let is_other = chosen.point.is_some() && named.id_in(&chosen.map) != Some(found.id);
+        let other = "this is an earlier one of that name, since no whole point has the last";
+        let shortfall = is_other.then(|| other.to_owned()).or(doubt).or(lack);
+        Ok(Restorable { shortfall, ..chosen })
     }
 
     async fn is_closed_in(&self, chosen: &Restorable, shard: LogId) -> Result<bool, BackupError> {

@@ -9,7 +9,7 @@ use stratum_stack::{Mark, WallTime};
 use stratum_types::LogId;
 
 use super::contents::Span;
-use super::named::{Found, Named};
+use super::named::{Found, LaterMaps, Named};
 use super::points::{Batch, Head, Link, PRINTED, SavedPoint};
 use super::saved_map::SavedMap;
 use super::unless_lost;
@@ -78,14 +78,20 @@ impl PointIndex {
     pub async fn end_with(&mut self, named: &Named) -> Result<Option<Found>, BackupError> {
         let (mut listed, mut is_dropped, mut lost_map) =
             (SavedMap::list(&self.vault).await?, false, None);
+        let mut later = LaterMaps::default();
         loop {
             // A map that is lost is not listed, but its points name it.
             let of_point = unless_lost(self.last_point().await)?.flatten().map(|point| point.map);
             let Some(number) = of_point.max(listed.last().copied()) else { return Ok(None) };
-            match unless_lost(SavedMap::read(&self.vault, number).await)?.map(|it| named.id_in(&it))
-            {
-                Some(Some(id)) => return Ok(Some(Found { id, is_dropped, lost_map })),
-                Some(None) => is_dropped = true,
+            match unless_lost(SavedMap::read(&self.vault, number).await)? {
+                Some(map) if let Some(id) = named.id_in(&map) => {
+                    let has_unseen_successor = later.miss_any_since(&map, id);
+                    return Ok(Some(Found { id, is_dropped, lost_map, has_unseen_successor }));
+                }
+                Some(map) => {
+                    later.add(named, &map);
+                    is_dropped = true;
+                }
                 None => lost_map = Some(number),
             }
             listed.pop_if(|last| *last == number);

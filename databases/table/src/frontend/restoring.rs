@@ -27,8 +27,13 @@ impl Restorer {
         checks::table_name(name).map_err(invalid)
     }
 
-    /// It is quickest if they are in the order of their hashes.
-    pub async fn load(&self, table: DatasetId, rows: &[SavedRow]) -> Result<(), Failure> {
+    /// It is quickest if they are in the order of their hashes. The true time must have reached `now`.
+    pub async fn load(
+        &self,
+        table: DatasetId,
+        rows: &[SavedRow],
+        now: WallTime,
+    ) -> Result<(), Failure> {
         rows.iter()
             .try_for_each(|it| checks::key_parts(&it.partition, &it.sort))
             .map_err(invalid)?;
@@ -37,7 +42,7 @@ impl Restorer {
             Err(why) => Err(FailureKind::Invalid.because(why.to_string())),
         };
         let hash_of = |row: &SavedRow| partition_hash(&row.partition);
-        let command_for = |rows: &[SavedRow]| first_load(table, rows, self.0.0.host().wall_time());
+        let command_for = |rows: &[SavedRow]| first_load(table, rows, now);
         self.0.0.load(table, rows, hash_of, command_for, count_in).await
     }
 

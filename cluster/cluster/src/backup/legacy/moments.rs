@@ -53,7 +53,12 @@ impl Moments {
     pub fn find_instance(&self, name: &str) -> Option<Found> {
         self.epochs.iter().rev().enumerate().find_map(|(later, epoch)| {
             let (shard, _) = epoch.last_map().instance(name)?;
-            Some(Found { id: shard.0, is_dropped: later > 0, lost_map: None })
+            Some(Found {
+                id: shard.0,
+                is_dropped: later > 0,
+                lost_map: None,
+                has_unseen_successor: false,
+            })
         })
     }
 

@@ -11,3 +11,10 @@ This build does not run beside 0.7.0, and `OLD` is now 0.8.0. Most scripts of up
 | `release_opens_whole` | It runs `access unseal` after its restore, as the guide says for a backup of 0.8.0. Its comparison is unchanged. |
 
 The five scripts `*_doubt_*` upgrade three nodes of five while two are dead. They now do so in format 8, so the rules of time in format 7 have only their simulations.
+
+## The second reader
+An independent tester (a model) found those as strict, and four others weaker, since `OLD` had changed under them or their scene had moved to 0.8.0. Its edits were made:
+
+- `early_release_opens_whole` and `early_release_upgraded_backup` run those two scripts on 0.7.0, with all nodes stopped for the upgrade.
+- `held_upgrade` no longer allows the hole around a split that only format 7 needed.
+- `own_slow_clock_snapshot_enters_old_moment` has this build take the snapshot, and not only read it.

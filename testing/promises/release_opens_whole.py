@@ -4,6 +4,7 @@
 CHANGELOG.md: folders and backups of the last release open in this one. This has what old_data_opens.py leaves out: users, roles,
 passwords and a token; two instances; a live session with ephemeral nodes; TTL nodes and containers; and large rows with two indexes,
 TTLs and a feed. The nodes are upgraded in turn. Then the backup that the old program wrote is restored, whole and as one instance.
+AT_ONCE=1 is for 0.7.0: all nodes are stopped for the upgrade, and its backup has no sealed passwords.
 CONTROL=1 deletes a role before the comparison, which must then fail.
 """
 import json
@@ -117,7 +118,9 @@ moment = re.search(r"\d{4}-\S+Z", cluster.must("backup", "wait"))[0]
 time.sleep(1), sh("cp", "-a", backup, f"{backup}-old")
 
 clusters.STRATUM = STRATUM
-for node in cluster.nodes:
+if AT_ONCE := os.environ.get("AT_ONCE"):
+    cluster.upgrade_at_once(*cluster.nodes)
+for node in [] if AT_ONCE else cluster.nodes:
     node.stop(signal.SIGTERM)
     node.entry["argv"][0] = STRATUM
     node.start()
@@ -146,8 +149,9 @@ cluster.shut_down()
 restored = Cluster(tune=TUNE, command=("restore", f"{backup}-old", "--at", moment), env=LOGIN)
 need(wait_for(lambda: not restored.unhealthy(), 60), "the restored cluster is not healthy")
 # docs/backup.md: a cluster with another secret needs the old one for SASL.
-unsealing = subprocess.run([STRATUM, "access", "--cluster", restored.json, "unseal"], input=secret, env=restored.env, capture_output=True, text=True)
-need(unsealing.returncode == 0, f"`access unseal` failed: {unsealing.stderr}")
+if not AT_ONCE:
+    unsealing = subprocess.run([STRATUM, "access", "--cluster", restored.json, "unseal"], input=secret, env=restored.env, capture_output=True, text=True)
+    need(unsealing.returncode == 0, f"`access unseal` failed: {unsealing.stderr}")
 compare(before, look(restored), "after a restore")
 for wave in (2, 3, 4):
     write_rows(restored, wave)

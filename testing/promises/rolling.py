@@ -60,9 +60,8 @@ class Rolling:
         restored.shut_down()
         return not is_whole and "the last release does not restore the backup of a held upgrade"
 
-    def problems(self, splits=0):
-        """Kills all nodes, and judges the loads and the backup, whose restore must have every acknowledged write.
-        docs/backup.md has it refuse the moments around each split."""
+    def problems(self):
+        """Kills all nodes, and judges the loads and the backup, whose restore must have every acknowledged write."""
         cluster = self.cluster
         cluster.kill(*cluster.nodes)
         cluster.start(*cluster.nodes)
@@ -71,7 +70,7 @@ class Rolling:
         problems.append(wait_out(cluster.ailments, 30))
         moment = cluster.must("backup", "wait").split()[-1]
         windows = cluster.must("backup", "list", self.backup)
-        problems.append(not 1 <= windows.count("Restorable from") <= 1 + splits and f"the backup has a hole: {windows}")
+        problems.append(windows.count("Restorable from") != 1 and f"the backup has a hole: {windows}")
         cluster.shut_down()
         self.load.cluster = Cluster(nodes=1, tune=SMALL, second=True, command=("restore", self.backup, "--at", moment))
         return [*problems, (lost := self.load.lost()) and f"in a restore, {lost}"]

@@ -2,6 +2,7 @@
 """O13, O14: a backup goes on through a rolling upgrade from OLD (the last release), under load, and has no hole.
 
 This build restores its end. The old build restores a moment from before the upgrade, and refuses the end.
+AT_ONCE=1 is for 0.7.0: all nodes are stopped for the upgrade, and the backup goes over from moments to points.
 """
 import os
 import time
@@ -32,7 +33,11 @@ def restored(program, moment, port):
 
 load, before = Load(cluster, pause=0.05), saved("before")
 time.sleep(3)  # A restore reads one round of the log past its moment.
-for node in cluster.nodes:
+if AT_ONCE := os.environ.get("AT_ONCE"):
+    clusters.STRATUM = STRATUM
+    cluster.upgrade_at_once(*cluster.nodes)
+    clusters.STRATUM = OLD
+for node in [] if AT_ONCE else cluster.nodes:
     restart(node, STRATUM)
     await_health(cluster)
     time.sleep(2)

@@ -52,3 +52,4 @@
 - [More polls, sliced apply, and a pace that knows its rate](polls-slices-and-the-pace.md), and what floods still miss
 - [Lone ZooKeeper calls](connections-in-batches.md): one route through gateways, and batches of connections that gained nothing
 - [The namespace at 225,000 calls a second, and through a deploy](the-namespace-at-its-floor.md)
+- [Tunings](tunings.md): what makes a write and a read cheap, and the thresholds of the controller and the gateways

@@ -41,8 +41,11 @@ With 80 shards and 30 s of 15,000 rows of 600 B a second, on that machine, in ru
 | the writes' median in ms, before the return | 146 and 148 | 211 and 212 |
 | the healthy nodes' seconds of CPU for those writes | 56 and 62 | 52 and 55 |
 
+With 20 s of 5,000 rows a second, the healthy nodes' peaks were 2,240 to 3,960 MiB, and are 290. The returning node's were 690 and 940, and are 350. The restore takes 549.
+
 ## Cost
-Writes to a node with many stores were slower, as above, though they took no more CPU. The cores were saturated, and it was not measured on idle ones.
+Writes to a node with many stores were slower, as above, on saturated cores. At 5,000 a second they took 14% more CPU in both of two pairs of runs, with medians of 16 and 44 ms
+against 5 and 55. It was not measured on an idle machine.
 A node that restores many shards has eight objects on their way, where it had eight for each shard.
 
 ## Wrong guesses

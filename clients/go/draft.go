@@ -23,9 +23,12 @@ type Draft struct {
 	failedGets int
 }
 
+// A get under another fence is made anew, since it is the check that bears the fence.
 type rowName struct {
 	table string
 	Key
+	lock  string
+	token uint64
 }
 
 // Get is like [Table.Get]. It does not show this run's own writes. Rows may be from different instants,
@@ -34,7 +37,7 @@ func (d *Draft) Get(table *Table, partition, sort string) (Row, error) {
 	if err := d.client.checkOwns(table); err != nil {
 		return Row{}, err
 	}
-	name := rowName{table.name, Key{partition, sort}}
+	name := rowName{table.name, Key{partition, sort}, table.fence.GetLock(), table.fence.GetToken()}
 	row, wasRead := d.read[name]
 	if !wasRead {
 		var err error

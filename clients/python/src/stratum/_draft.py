@@ -24,7 +24,7 @@ class Draft:
 
     def __init__(self, nodes: Nodes) -> None:
         self._nodes = nodes
-        self._read: dict[tuple[str, bytes, bytes], Row | None] = {}
+        self._read: dict[tuple[str, bytes, bytes, tuple[str, int] | None], Row | None] = {}
         # As for a missing table. The body has seen that, too.
         self._failed_gets = 0
         # That each row is still as it was read.
@@ -34,7 +34,9 @@ class Draft:
     def get(self, table: Table, partition: Key, sort: Key = "") -> Row | None:
         """It does not show this run's own writes. Rows may be from different instants, but then the run does not count."""
         check_is_of(self._nodes, table)
-        name = (table.name, to_bytes(partition), to_bytes(sort))
+        # A get under another fence is made anew, since it is the check that bears the fence.
+        fence = (table._fence.lock, table._fence.token) if table._fence else None
+        name = (table.name, to_bytes(partition), to_bytes(sort), fence)
         if name not in self._read:
             try:
                 row = self._read[name] = table.get(partition, sort)

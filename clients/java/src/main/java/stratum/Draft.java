@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import stratum.StratumException.Kind;
+import stratum.table.v1.Fence;
 
 /** One run of the body of {@link Client#transaction}. It is for one thread. */
 public final class Draft {
@@ -25,7 +26,8 @@ public final class Draft {
   /** As for a missing table. The body has seen that, too. */
   private int failedGets;
 
-  private record RowName(String table, Key key) {}
+  /** A get under another fence is made anew, since it is the check that bears the fence. */
+  private record RowName(String table, Key key, Fence fence) {}
 
   private Draft(Client client) {
     this.client = client;
@@ -37,7 +39,8 @@ public final class Draft {
    */
   public Optional<Row> get(Table table, Key key) {
     client.checkOwns(table);
-    return read.computeIfAbsent(new RowName(table.name, key), name -> getAnew(table, key));
+    RowName name = new RowName(table.name, key, table.fence);
+    return read.computeIfAbsent(name, unread -> getAnew(table, key));
   }
 
   /** They are sent once the body has returned. */

@@ -12,10 +12,14 @@ use crate::{Client, Error, IntoBytes, Key, Mutation, Row, Table, Transaction, Un
 const PAUSE_MIN: Duration = Duration::from_millis(4);
 const PAUSE_MAX: Duration = Duration::from_millis(250);
 
+/// A table, a key, and the lock and token that it was read under.
+type RowName = (String, Key, Option<(String, u64)>);
+
 /// One run of a [transaction](Client::transaction)'s body.
 pub struct Draft {
     client: Client,
-    read: BTreeMap<(String, Key), Option<Row>>,
+    /// A get under another fence is made anew, since it is the check that bears the fence.
+    read: BTreeMap<RowName, Option<Row>>,
     /// That each row is still as it was read.
     checks: Transaction,
     writes: Transaction,
@@ -27,7 +31,8 @@ impl Draft {
     /// It does not show this run's own writes. Rows may be from different instants, but then the run does not count.
     pub async fn get(&mut self, table: &Table, key: impl Into<Key>) -> Result<Option<Row>, Error> {
         self.client.check_owns(table)?;
-        let name = (table.name(), key.into());
+        let fence = table.fence.as_ref().map(|it| (it.lock.clone(), it.token));
+        let name = (table.name(), key.into(), fence);
         if let Some(row) = self.read.get(&name) {
             return Ok(row.clone());
         }

@@ -49,3 +49,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Three clients trusted a node below an expired intermediate](clients-below-an-expired-intermediate.md)
 - [An import went on past a restore that had taken rows back](import-resumed-past-a-restore.md)
 - [Five small untruths of clients and commands](small-untruths.md)
+- [A transaction forgot the fence of a row that it had read before](transaction-forgot-a-fence.md)

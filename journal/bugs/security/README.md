@@ -58,3 +58,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A restart during an outage brought a revoked right back, and opened `recover` to anyone](restart-forgot-the-grants.md)
 - [The audit log was neither whole nor true](audit-log-was-neither-whole-nor-true.md)
 - [A client that logged in by password went around a layer's policy](login-went-around-a-layer.md)
+- [The audit log said only `failed` of rights that were saved](audit-said-failed-of-saved-rights.md)

@@ -21,16 +21,27 @@ pub(super) async fn log_changes(
     let (head, body) = request.into_parts();
     // The server has read it all by now.
     let body = to_bytes(body, usize::MAX).await.unwrap_or_default();
-    let action = action(&head, &body);
+    let (action, is_of_rights) = (action(&head, &body), head.uri.path().starts_with("/v1/access"));
     let answering = next.run(Request::from_parts(head, body.into()));
     let Some(action) = action else { return answering.await };
     let mut response = Response::default();
     let answering = async {
         response = answering.await;
-        response.status().is_success().then_some(()).ok_or(response.status())
+        match response.status() {
+            status if status.is_success() => Ok(()),
+            // Its words say whether the change was saved all the same. Another call's may hold a secret.
+            status if is_of_rights => Err(format!("{status}: {}", words_of(&mut response).await)),
+            status => Err(status.to_string()),
+        }
     };
     let _ = permit.audited(action, answering).await;
     response
+}
+
+async fn words_of(response: &mut Response) -> String {
+    let body = to_bytes(std::mem::take(response.body_mut()), usize::MAX).await.unwrap_or_default();
+    *response.body_mut() = body.clone().into();
+    String::from_utf8_lossy(&body).trim().into()
 }
 
 /// A body is told only where it is known to hold no secret, as a backup's URL may.

@@ -5,11 +5,13 @@ Found by an independent tester (a model). While S3 was down, a client overwrote 
 ## Cause
 A replica that is behind is waited for only while the disks have room. The backup was exempt, since no snapshot makes up for a hole in it, and so only time bounded its log.
 
-## Fix
-The same rule holds for the backup: the log is kept while it is smaller than the room that is left. On full disks the backup may still have a quarter of what deletions may use, where a replica has a sixteenth.
+## A fix that was undone
+0c4f40a1 held the backup to the replicas' rule: its log is kept only while that is smaller than the room that is left. The script passed.
+But `short_disks_do_not_cost_a_backup_its_part_of_the_log` then failed. That is there for [an earlier bug](../replica/d11-one-node-fills-the-shard.md#attacked): on short disks a *punctual* backup had only holes.
+Holes in a healthy backup are worse than refused writes while the archive is down, so the bug is open again.
 
-## Cost
-On disks that are short, an outage of the archive leaves a hole sooner. So does a `--ship-every` whose log is larger than their room.
+## What is left
+The trimmer cannot tell a backup that is waiting for its next round from one whose archive fails. Only the second should give way, so the shipper must say which it is.
 
 ## Test
-`archive_outage_refuses_writes`.
+`archive_outage_refuses_writes` is expected to fail.

@@ -26,8 +26,6 @@ const REPORT_WAIT: Duration = Duration::from_millis(500);
 /// Disks that refuse new data still keep this fraction of their room for replicas that are behind.
 /// Else one whose snapshot takes a while could never return.
 const RESERVE_SHARE: u64 = 16;
-/// They keep more for the backup, which no snapshot could make up for.
-const BACKUP_RESERVE_SHARE: u64 = 4;
 
 /// A replica that has not answered for this long is away, and not late.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
@@ -312,16 +310,16 @@ impl Trim {
         }
     }
 
-    /// From where on the log may be kept for those that are behind. The last `flush_every` of it
+    /// From where on the log may be kept for replicas that are behind. The last `flush_every` of it
     /// always may, so that full disks do not send a sound replica for a snapshot.
-    fn affordable_from(&self, samples: &VecDeque<Sample>, reserve_share: u64) -> Position {
+    fn affordable_from(&self, samples: &VecDeque<Sample>) -> Position {
         let (now, played) = (self.context.host().now(), self.context.bytes_played());
         let mut old = samples.iter().rev().filter(|it| now - it.at >= self.settings.flush_every);
         let room = |priority| self.context.quota().room(priority, now);
         let is_too_much = |it: &&Sample| {
             played > it.bytes_played
                 && played - it.bytes_played
-                    > room(Priority::Data).max(room(Priority::Cleanup) / reserve_share)
+                    > room(Priority::Data).max(room(Priority::Cleanup) / RESERVE_SHARE)
         };
         old.find(is_too_much).map_or(Position::ZERO, |it| it.position)
     }
@@ -374,7 +372,7 @@ impl Trim {
     }
 
     /// The first position that a replica worth waiting for still needs. One that has flushed as far
-    /// as the quorum needs more only for the backup. Even that gives way before writes would be refused.
+    /// as the quorum needs more only for the backup, which no snapshot could make up for.
     fn still_needed(
         &self,
         claimants: &BTreeMap<NodeId, Claimant>,
@@ -382,20 +380,18 @@ impl Trim {
         samples: &VecDeque<Sample>,
         looked: Instant,
     ) -> Position {
-        let now = self.context.host().now();
-        let [for_replicas, for_backup] =
-            [RESERVE_SHARE, BACKUP_RESERVE_SHARE].map(|share| self.affordable_from(samples, share));
+        let (now, affordable) = (self.context.host().now(), self.affordable_from(samples));
         let is_awaited = |claimant: &&Claimant| match self.settings.absence_max {
             Some(absence_max) => now - claimant.heard < absence_max && looked < claimant.goal_due,
             None if claimant.is_away(now) => self.is_worth_keeping_for(claimant, samples),
             None => looked < claimant.goal_due,
         };
         let needs = claimants.values().filter(is_awaited).map(|claimant| {
-            claimant.needs.max(if claimant.flushed >= Some(safe) {
-                for_backup
+            if claimant.flushed >= Some(safe) {
+                claimant.needs
             } else {
-                for_replicas
-            })
+                claimant.needs.max(affordable)
+            }
         });
         needs.min().unwrap_or(Position::MAX)
     }

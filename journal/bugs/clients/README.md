@@ -46,6 +46,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A transaction took effect twice, when its retry had the parts in another order](transaction-in-another-order.md)
 - [A write under a stale token took effect, in two ways](stale-fence-held.md)
 - [`transaction` gave results that no serial order gives](transaction-failed-on-stale-reads.md)
+- [A function's own check failed in a state that never was](own-check-taken-for-the-librarys.md)
 - [Three clients trusted a node below an expired intermediate](clients-below-an-expired-intermediate.md)
 - [An import went on past a restore that had taken rows back](import-resumed-past-a-restore.md)
 - [Five small untruths of clients and commands](small-untruths.md)

@@ -25,7 +25,7 @@ But a row can be absent, present at the failure, and absent again.
 | **the coordinator holds the checks of absence, and tries the rejected part again** | Chosen. It uses only Prepares that end in an abort, and mends the clients of 0.8.0 too. |
 
 If the part is then accepted, the attempt begins again. A resolver could end the intents early, so the Decide of such a rejection is refused if it is late, like that of a commit. That needs format 9.
-It costs two more commits, and holds the first part too, but only when a part fails by a rule of its own while another checks for absence. A stale version is told at once, as before.
+It costs two more commits, and holds the first part too, but only when a part fails while another checks for absence. At first a stale version was told at once, which was [a bug](own-check-taken-for-the-librarys.md).
 
 Under kills, pauses and splits, 1,239 such transactions failed over HTTP, and each named the check of absence. On 0.8.0 all 909 named the later part. The model of transactions does not have this step.
 

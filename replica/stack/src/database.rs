@@ -75,11 +75,6 @@ pub trait Database: Send + Sync + 'static {
         None
     }
 
-    /// Whether a rejection says that what the client has read is no longer so. It then needs no premise to hold.
-    fn is_stale(_command: &Self::Command, _rejection: &Self::Rejection) -> bool {
-        false
-    }
-
     /// For a key that can be watched: how long its changes are kept, and so how long a watcher may
     /// be away. The stack then copies each write of it to a [`ChangeLog`](crate::ChangeLog), as a
     /// part of the command's work. Give all such keys of a dataset the same time.

@@ -210,11 +210,9 @@ impl<D: Database> Call<D> {
     /// The part that was rejected, and the [premises](Database::premise_of) of the others, if any have yet to be seen
     /// to hold at that instant.
     fn premises_of_rejection(&self, tally: &Tally) -> Option<(usize, Vec<Numbered<D>>)> {
-        let Tally::Rejected { part, answer, .. } = tally else { return None };
+        let Tally::Rejected { part, .. } = tally else { return None };
         let (rejected, Parts { first, others, .. }) = (*part as usize, &*self.parts);
-        if !self.served.common_format().has(Feature::RejectionsAreConfirmed)
-            || D::is_stale(&others[rejected - 1], &decode_answer::<D>(answer).ok()?.err()?)
-        {
+        if !self.served.common_format().has(Feature::RejectionsAreConfirmed) {
             return None;
         }
         let commands = [&first.command].into_iter().chain(others.iter().map(Arc::as_ref));

@@ -133,10 +133,6 @@ impl Database for Table {
         command.checks_of_absence()
     }
 
-    fn is_stale(command: &Command, rejection: &Rejection) -> bool {
-        matches!(*rejection, Rejection::Unmet { mutation, .. } if command.only_checks_version(mutation))
-    }
-
     /// A condition on a version that was lost must never hold again.
     fn on_loss(txn: &mut Txn, floor: u64, tables: &[DatasetId]) -> Result<(), Fault> {
         for &table in tables {

@@ -124,17 +124,6 @@ impl Command {
         })
     }
 
-    /// Whether that mutation does nothing but check a row's version.
-    pub(crate) fn only_checks_version(&self, mutation: usize) -> bool {
-        let (Self::WriteIf { mutations, conditions, .. }
-        | Self::PlannedWrite { mutations, conditions, .. }) = self
-        else {
-            return false;
-        };
-        mutations.get(mutation).is_some_and(|it| it.change.is_none())
-            && conditions.get(mutation).is_some_and(|it| it.count() == 0)
-    }
-
     /// For a write.
     pub(crate) fn planned(self, plan: Plan) -> Self {
         let plan = Box::new(plan);

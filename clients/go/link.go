@@ -25,6 +25,8 @@ type dialer func(context.Context, ...grpc.DialOption) (*grpc.ClientConn, error)
 type link struct {
 	life context.Context
 	dial dialer
+	// noteFailure is told why a stream broke, even one that carried no call.
+	noteFailure func(message string)
 	// suspect is set if the last stream broke or this one is quiet, until the node is heard from.
 	suspect atomic.Bool
 	// queued wakes the sender.
@@ -61,8 +63,8 @@ type call struct {
 	done    chan struct{}
 }
 
-func newLink(life context.Context, dial dialer) *link {
-	return &link{life: life, dial: dial, queued: make(chan struct{}, 1), pending: map[uint64]*call{}}
+func newLink(life context.Context, dial dialer, noteFailure func(string)) *link {
+	return &link{life: life, dial: dial, noteFailure: noteFailure, queued: make(chan struct{}, 1), pending: map[uint64]*call{}}
 }
 
 // do makes one attempt. Its caller's goroutine decodes the reply, so that a link is no bottleneck.
@@ -151,6 +153,7 @@ func (l *link) run() {
 	for isWanted := true; isWanted; {
 		if err := l.converse(); err != nil {
 			l.suspect.Store(true)
+			l.noteFailure(err.Error())
 			l.mu.Lock()
 			refused, isRefused := err.(refusal)
 			for _, c := range l.pending {

@@ -100,15 +100,25 @@ func (all *nodes) at(address string) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
+	noteFailure := func(message string) { all.noteFailure(address, message) }
 	added := &node{
 		address: address,
-		small:   newLink(all.life, dial),
-		large:   newLink(all.life, dial),
+		small:   newLink(all.life, dial, noteFailure),
+		large:   newLink(all.life, dial, noteFailure),
 		stub:    pb.NewTableStoreClient(calls),
 		watches: pb.NewTableStoreClient(watches),
 	}
 	all.byAddress[address], all.known = added, append(all.known, added)
 	return added, nil
+}
+
+// noteFailure is for the message of any failure, which may tell of a restore.
+func (all *nodes) noteFailure(address, message string) {
+	if rival := all.cluster.noteFailure(address, message); rival != "" {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		go all.cluster.followIfGone(all.life, rival, slices.Clone(all.known))
+	}
 }
 
 // dial makes a connection that is closed when ctx ends.

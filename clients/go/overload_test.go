@@ -55,7 +55,7 @@ func TestTenSuccessesSaveUpOneMoreRetryAndOnlySoManyAreKept(t *testing.T) {
 }
 
 func TestAStreamIsCloggedOnlyWhileItBringsMuchThatNobodyAwaits(t *testing.T) {
-	s := &stream{link: newLink(t.Context(), nil)}
+	s := &stream{link: newLink(t.Context(), nil, nil)}
 	late := func(bytes int) {
 		s.match(appendCall(nil, 1, must(encode(&pb.Reply{Response: &pb.Reply_Scan{Scan: &pb.ScanResponse{Next: make([]byte, bytes)}}}))))
 	}
@@ -71,7 +71,7 @@ func TestAStreamIsCloggedOnlyWhileItBringsMuchThatNobodyAwaits(t *testing.T) {
 }
 
 func TestAwaitedRepliesDoNotKeepAStreamBehindWhichNewCallsTimeOut(t *testing.T) {
-	s := &stream{link: newLink(t.Context(), nil)}
+	s := &stream{link: newLink(t.Context(), nil, nil)}
 	large := must(encode(&pb.Reply{Response: &pb.Reply_Scan{Scan: &pb.ScanResponse{Next: make([]byte, 1<<20)}}}))
 	later := time.Now().Add(time.Hour)
 	s.lastTag = 100
@@ -93,7 +93,7 @@ func TestAwaitedRepliesDoNotKeepAStreamBehindWhichNewCallsTimeOut(t *testing.T) 
 }
 
 func TestACallThatIsLostInTheQueueIsRefusedAndNeverSent(t *testing.T) {
-	s := &stream{link: newLink(t.Context(), nil)}
+	s := &stream{link: newLink(t.Context(), nil, nil)}
 	queue := func(tag uint64) *call {
 		c := &call{tag: tag, done: make(chan struct{})}
 		s.pending[tag], s.unsent = c, append(s.unsent, c)

@@ -128,7 +128,7 @@ func (r *retry) check() error {
 
 // after waits until it is time for another attempt, or says why there will be none.
 func (r *retry) after(node *node, failure *pb.Failure) error {
-	r.client.nodes.cluster.noteFailure(node.address, failure.Message)
+	r.client.nodes.noteFailure(node.address, failure.Message)
 	why := node.address + ": " + failure.Message
 	// It is the answer that the session keeps, so it speaks of every attempt.
 	if rest, isDuplicate := strings.CutPrefix(failure.Message, duplicate); isDuplicate && failure.Code == pb.Code_CODE_INVALID {

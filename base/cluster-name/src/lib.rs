@@ -2,20 +2,22 @@
 //!
 //! A client is for the first cluster that it hears of. A restore makes a new one at the old addresses, but so does a
 //! removed node's machine that is used again. So only the client's *seeds*, the nodes that it was given, can make it
-//! change, and only if most of them agree.
+//! change, only if most of them agree, and only if no node that it knows still answers to the old ID.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
-use tonic::{Request, Status};
+use tonic::{Code, Request, Status};
 
 /// Followed by the node's own ID, which is empty if it has none yet, and a closing bracket.
 const FOREIGN: &str = "this node is of another cluster (";
 /// So many seeds are enough, even if they are not most. A client asks only a few.
 const QUORUM_MAX: usize = 3;
+const PROBE_WAIT: Duration = Duration::from_secs(3);
 
 /// The ID that a client's calls bear, once it knows one. Clones share it.
 #[derive(Clone, Default)]
@@ -26,6 +28,8 @@ struct State {
     id: Option<AsciiMetadataValue>,
     /// The other cluster that each has said that it is of, or nothing.
     seeds: BTreeMap<String, String>,
+    /// The clusters that the seeds have agreed on. One that has run beside the client's own stays here, and is never taken.
+    rivals: BTreeSet<String>,
 }
 
 impl ClusterName {
@@ -33,7 +37,7 @@ impl ClusterName {
 
     pub fn new(seeds: &[String]) -> Self {
         let seeds = seeds.iter().map(|address| (address.clone(), String::new())).collect();
-        Self(Arc::new(Mutex::new(State { id: None, seeds })))
+        Self(Arc::new(Mutex::new(State { seeds, ..State::default() })))
     }
 
     /// For an ID that came with an answer. Only the first counts.
@@ -44,16 +48,38 @@ impl ClusterName {
         }
     }
 
-    /// For the message of any failure.
-    pub fn note_failure(&self, address: &str, message: &str) {
-        let Some(told) = Self::in_refusal(message).filter(|it| !it.is_empty()) else { return };
-        let State { id, seeds } = &mut *self.0.lock();
+    /// For the message of any failure. Gives a cluster that the seeds have just agreed on, for
+    /// [`follow_if_gone`](Self::follow_if_gone).
+    #[must_use]
+    pub fn note_failure(&self, address: &str, message: &str) -> Option<String> {
+        let told = Self::in_refusal(message).filter(|it| !it.is_empty())?;
+        let State { id, seeds, rivals } = &mut *self.0.lock();
         let is_news = id.as_ref().is_none_or(|own| own != told);
-        let Some(said) = seeds.get_mut(address).filter(|_| is_news) else { return };
-        told.clone_into(said);
-        if seeds.values().filter(|it| *it == told).count() >= QUORUM_MAX.min(seeds.len() / 2 + 1) {
+        told.clone_into(seeds.get_mut(address).filter(|_| is_news)?);
+        let agreeing = seeds.values().filter(|it| *it == told).count();
+        let is_agreed = agreeing >= QUORUM_MAX.min(seeds.len() / 2 + 1);
+        (is_agreed && rivals.insert(told.into())).then(|| told.into())
+    }
+
+    /// Takes the ID `rival`, unless a node answers to the old one. There is a probe for each known node: a call that
+    /// names no table or log, so that the node turns it down at once.
+    pub async fn follow_if_gone<T>(
+        self,
+        rival: String,
+        probes: Vec<impl Future<Output = Result<T, Status>>>,
+    ) {
+        for probe in probes {
+            let Ok(answer) = tokio::time::timeout(PROBE_WAIT, probe).await else { continue };
+            let code = answer.map_or_else(|status| status.code(), |_| Code::Ok);
+            if matches!(code, Code::Ok | Code::InvalidArgument | Code::PermissionDenied) {
+                return;
+            }
+        }
+        let State { id, seeds, rivals } = &mut *self.0.lock();
+        if rivals.contains(&rival) {
+            rivals.clear();
             seeds.values_mut().for_each(String::clear);
-            *id = told.parse().ok();
+            *id = rival.parse().ok();
         }
     }
 

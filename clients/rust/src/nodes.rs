@@ -1,13 +1,14 @@
 //! The nodes that a client knows, and the choice of one.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use stratum_table_api::limits::SMALL_BYTES_MAX;
+use stratum_table_api::pb::RoutesRequest;
 use stratum_table_api::pb::call::Request;
 use stratum_table_api::{ClusterName, Dial, Link, Stub, stub, wide_stub};
 use stratum_tls::Dialer;
@@ -68,11 +69,13 @@ impl Node {
     }
 }
 
+type Known = Mutex<BTreeMap<String, Arc<Node>>>;
+
 pub(crate) struct Nodes {
     /// Those that the client was given. There is at least one.
     seeds: Vec<Arc<Node>>,
     /// Those, and the ones that routes have named.
-    known: Mutex<BTreeMap<String, Arc<Node>>>,
+    known: Arc<Known>,
     contacts: Mutex<Contacts>,
     /// When the detours that were opened will have been paid for, at one in each gap.
     detours_paid: Mutex<Instant>,
@@ -86,7 +89,7 @@ pub(crate) struct Nodes {
 
 /// Its connections' calls name the cluster.
 #[derive(Clone)]
-struct NamingDialer(Dialer, ClusterName);
+struct NamingDialer(Dialer, ClusterName, Weak<Known>);
 
 impl Dial for NamingDialer {
     type Connection = <Dialer as Dial>::Connection;
@@ -97,6 +100,14 @@ impl Dial for NamingDialer {
 
     fn cluster(&self) -> ClusterName {
         self.1.clone()
+    }
+
+    fn note_failure(&self, address: &str, message: &str) {
+        let Some(rival) = self.1.note_failure(address, message) else { return };
+        let Some(known) = self.2.upgrade() else { return };
+        let probe = |mut stub: Stub| async move { stub.routes(RoutesRequest::default()).await };
+        let probes = known.lock().values().map(|node| probe(node.stub.clone())).collect();
+        tokio::spawn(self.cluster().follow_if_gone(rival, probes));
     }
 }
 
@@ -109,15 +120,15 @@ struct Contacts {
 impl Nodes {
     pub fn new(seeds: &[String], dialer: Dialer, silence_max: Duration) -> Self {
         let calls = AtomicUsize::new(rand::random::<u16>().into());
-        let (known, contacts, trouble) = Default::default();
+        let (known, contacts, trouble): (Arc<Known>, _, _) = Default::default();
         let (detours_paid, cluster) = (Mutex::new(Instant::now()), ClusterName::new(seeds));
         let mut nodes = Self {
             seeds: Vec::new(),
+            dialer: NamingDialer(dialer, cluster.clone(), Arc::downgrade(&known)),
             known,
             contacts,
             detours_paid,
             trouble,
-            dialer: NamingDialer(dialer, cluster.clone()),
             cluster,
             silence_max,
             calls,
@@ -138,6 +149,11 @@ impl Nodes {
             watches: wide_stub(address, self.dialer.clone()),
         };
         self.known.lock().entry(address.into()).or_insert_with(|| Arc::new(open())).clone()
+    }
+
+    /// For the message of any failure, which may tell of a restore.
+    pub fn note_failure(&self, address: &str, message: &str) {
+        self.dialer.note_failure(address, message);
     }
 
     pub fn shares_a_seed_with(&self, other: &Self) -> bool {

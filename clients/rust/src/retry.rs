@@ -89,7 +89,7 @@ impl Retry {
         node: Arc<Node>,
         failure: Failure,
     ) -> Result<(), Error> {
-        client.nodes().cluster.note_failure(&node.address, &failure.message);
+        client.nodes().note_failure(&node.address, &failure.message);
         let code = failure.code();
         match code {
             // It is the answer that the session keeps, so it speaks of every attempt.

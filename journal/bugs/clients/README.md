@@ -42,6 +42,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [curl lost a refusal that came before its request had ended](early-refusal-was-reset.md)
 - [A Python program could hang as it exited](python-hung-at-exit.md)
 - [Another cluster acknowledged a client's write](old-route-into-another-cluster.md)
+- [A client with one seed left its living cluster](lone-seed-into-another-cluster.md)
 - [A look-up's page, and a transaction's session, passed for a table that was made again](kept-for-a-namesake.md)
 - [A transaction took effect twice, when its retry had the parts in another order](transaction-in-another-order.md)
 - [A write under a stale token took effect, in two ways](stale-fence-held.md)

@@ -1,5 +1,6 @@
 """The nodes that a client knows, and the choice of one."""
 
+import contextlib
 import random
 import socket
 import threading
@@ -22,6 +23,7 @@ _CONTACTS_MAX = 4
 # At most one contact is replaced in this time.
 _REPLACEMENT_SECONDS = 0.5
 _RELOAD_SECONDS = 1.0
+_PROBE_SECONDS = 3.0
 _OPTIONS = [
     ("grpc.max_receive_message_length", 32 << 20),
     ("grpc.enable_http_proxy", 0),
@@ -51,6 +53,15 @@ class Node:
             self.channel = grpc.insecure_channel(self.tunnel.target, options)
             # An exit handler may still make calls.
             weakref.finalize(self, self.tunnel.close).atexit = False
+
+    def answers_to(self, cluster: Cluster) -> bool:
+        """The call names no table, so a node turns it down at once."""
+        send: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary(SERVICE + "Routes")
+        try:
+            send(b"", timeout=_PROBE_SECONDS, metadata=cluster.metadata())
+        except grpc.RpcError as failure:
+            return failure.code() in (grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.PERMISSION_DENIED)
+        return True
 
     def avoid(self) -> None:
         self._avoided_until = time.monotonic() + _AVOID_SECONDS
@@ -89,6 +100,23 @@ class Nodes:
     def learn(self, addresses: Iterable[str]) -> None:
         with self._lock:
             self._known = dict.fromkeys(addresses) | self._known
+
+    def note_refusal(self, address: str, message: str) -> None:
+        """For one by a node of another cluster, which may be a restored one."""
+        if rival := self.cluster.note_refusal(address, message):
+            # Python 3.12 starts no thread for an exit handler.
+            with contextlib.suppress(RuntimeError):
+                threading.Thread(target=self._follow_if_gone, args=[rival], daemon=True).start()
+
+    def _follow_if_gone(self, rival: str) -> None:
+        with self._lock:
+            known, trust = list(self._known), self._trust
+        for address in known:
+            # A connection of its own, since a change of credentials closes the others.
+            with contextlib.closing(Node(address, trust)) as node:
+                if self._is_closed or node.answers_to(self.cluster):
+                    return
+        self.cluster.follow(rival)
 
     def pick(self, tried: Collection[str], hinted: Iterable[str] = ()) -> Node:
         """The first good one of `hinted`, or else a contact, since any node serves any call."""

@@ -125,7 +125,7 @@ class Retry:
         # gRPC itself gives this code to a stream that was reset.
         is_overloaded = code == StatusCode.RESOURCE_EXHAUSTED and "RST_STREAM" not in why
         if why.startswith(FOREIGN_NODE):
-            nodes.cluster.note_refusal(node.address, why)
+            nodes.note_refusal(node.address, why)
             node.avoid()
         elif not is_overloaded:
             # A transport that breaks says the same as a refusal, so that proves nothing.

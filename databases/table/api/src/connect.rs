@@ -29,6 +29,9 @@ pub trait Dial: Clone + Send + Sync + 'static {
     fn cluster(&self) -> ClusterName {
         ClusterName::default()
     }
+
+    /// Is told whenever a node turns a link away, even one that carries no call.
+    fn note_failure(&self, _address: &str, _message: &str) {}
 }
 
 impl Dial for Dialer {

@@ -145,7 +145,11 @@ impl Log {
         let why = format!("{}: {}", self.addresses[0], root_cause(status));
         self.connection = None;
         self.learn_cluster(status.metadata());
-        self.cluster.note_failure(&self.addresses[0], status.message());
+        if let Some(rival) = self.cluster.note_failure(&self.addresses[0], status.message()) {
+            let probe = |mut stub: Stub| async move { stub.locate(pb::Name::default()).await };
+            let probes = self.addresses.iter().flat_map(|it| self.stub_at(it)).map(probe).collect();
+            tokio::spawn(self.cluster.clone().follow_if_gone(rival, probes));
+        }
         let hosts = status.metadata().get(HOSTS_KEY).and_then(|hosts| hosts.to_str().ok());
         let hosts = Vec::from_iter(hosts.unwrap_or("").split_terminator(',').map(String::from));
         // A host that has yet to open the log names itself, and is passed by like any other.
@@ -168,6 +172,12 @@ impl Log {
             return Ok(stub.clone());
         }
         let address = self.addresses.first().ok_or(Code::Invalid.because("name a node"))?;
+        let stub = self.stub_at(address)?;
+        Ok(self.connection.insert(stub).clone())
+    }
+
+    /// Nothing is dialled until it is used.
+    fn stub_at(&self, address: &str) -> Result<Stub, Failure> {
         let endpoint = Endpoint::from_shared(format!("http://{address}"))
             .map_err(|_| Code::Invalid.because(format!("write {address:?} as host:port")))?
             .connect_timeout(CONNECT_WAIT)
@@ -176,15 +186,14 @@ impl Log {
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(WINDOW_BYTES)
             .max_frame_size(FRAME_BYTES_MAX);
-        let (dialer, address) = (self.dialer.clone(), address.clone());
+        let (dialer, address) = (self.dialer.clone(), address.to_owned());
         let connector = tower::service_fn(move |_| {
             let (dialer, address) = (dialer.clone(), address.clone());
             async move { dialer.dial(&address).await.map(TokioIo::new) }
         });
         let channel = endpoint.connect_with_connector_lazy(connector);
-        let stub = LogsClient::with_interceptor(channel, self.cluster.clone())
-            .max_decoding_message_size(MESSAGE_BYTES_MAX);
-        Ok(self.connection.insert(stub).clone())
+        let stub = LogsClient::with_interceptor(channel, self.cluster.clone());
+        Ok(stub.max_decoding_message_size(MESSAGE_BYTES_MAX))
     }
 }
 

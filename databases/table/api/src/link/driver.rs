@@ -58,6 +58,7 @@ impl<D: Dial> Driver<D> {
             }
             if let Err(broken) = ended {
                 if let Some(failure) = broken.downcast_ref().and_then(turned_away) {
+                    self.dial.note_failure(&self.address, &failure.message);
                     self.shared.calls.lock().fail_all(&failure);
                 }
                 self.shared.suspect.store(true, Relaxed);

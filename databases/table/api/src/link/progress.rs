@@ -47,6 +47,10 @@ impl<D: Dial> Dial for Observed<D> {
         Ok(Observed { has_progressed: self.has_progressed.clone(), ..connection })
     }
 
+    fn note_failure(&self, address: &str, message: &str) {
+        self.inner.note_failure(address, message);
+    }
+
     fn cluster(&self) -> ClusterName {
         self.inner.cluster()
     }

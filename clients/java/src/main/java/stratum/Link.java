@@ -256,6 +256,7 @@ final class Link {
       // A node turns a stream away only once it has answered all that it has read.
       boolean isDenied = status.getCode() == Status.Code.PERMISSION_DENIED;
       List<Attempt> turnedAway = take(it -> isDenied || ClusterName.isRefusal(why));
+      node.noteFailure(why);
       breakOff(why);
       Code code = isDenied ? Code.CODE_DENIED : Code.CODE_REFUSED;
       turnedAway.forEach(it -> it.completeExceptionally(new AttemptFailed(node, code, why, 0)));

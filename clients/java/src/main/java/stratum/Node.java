@@ -137,6 +137,10 @@ final class Node {
     return result;
   }
 
+  void noteFailure(String message) {
+    nodes.noteFailure(address, message);
+  }
+
   Metadata headers() {
     return nodes.cluster.headers();
   }

@@ -5,11 +5,15 @@ import io.grpc.InsecureChannelCredentials;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import stratum.table.v1.Code;
+import stratum.table.v1.RoutesRequest;
+import stratum.table.v1.TableStoreGrpc;
 
 /** The nodes that a client was given, and those that routes have named. Times are milliseconds. */
 final class Nodes {
@@ -28,6 +32,7 @@ final class Nodes {
   private static final long TROUBLE_MEMORY = 5000;
 
   private static final long TLS_CHECK_GAP = 1000;
+  private static final long PROBE_WAIT = 3000;
 
   final Loop loop = new Loop();
 
@@ -63,6 +68,14 @@ final class Nodes {
 
   synchronized Node at(String address) {
     return known.computeIfAbsent(address, it -> new Node(this, it));
+  }
+
+  /** For the message of any failure, which may tell of a restore. */
+  void noteFailure(String address, String message) {
+    String rival = cluster.noteFailure(address, message);
+    if (rival != null) {
+      followIfGone(rival, all().iterator());
+    }
   }
 
   ChannelCredentials credentials() {
@@ -129,10 +142,32 @@ final class Nodes {
   }
 
   private void hangUp(String why) {
-    List<Node> all;
-    synchronized (this) {
-      all = List.copyOf(known.values());
+    all().forEach(node -> node.hangUp(why));
+  }
+
+  private synchronized List<Node> all() {
+    return List.copyOf(known.values());
+  }
+
+  /** Takes the rival's ID, unless a node answers to the old one. */
+  private void followIfGone(String rival, Iterator<Node> unasked) {
+    if (!unasked.hasNext()) {
+      cluster.follow(rival);
+      return;
     }
-    all.forEach(node -> node.hangUp(why));
+    // It names no table, so a node turns it down at once.
+    RoutesRequest probe = RoutesRequest.getDefaultInstance();
+    unasked
+        .next()
+        .ask(TableStoreGrpc.getRoutesMethod(), probe, Loop.now() + PROBE_WAIT)
+        .whenComplete(
+            (answer, error) -> {
+              if (error instanceof AttemptFailed failed
+                  && failed.code != Code.CODE_INVALID
+                  && failed.code != Code.CODE_DENIED
+                  && !loop.isClosed()) {
+                followIfGone(rival, unasked);
+              }
+            });
   }
 }

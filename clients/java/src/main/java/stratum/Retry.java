@@ -143,7 +143,7 @@ final class Retry {
   /** Waits until it is time for another attempt, or says why there will be none. */
   private CompletableFuture<Void> pause(AttemptFailed failed) {
     String why = failed.node.address + ": " + failed.getMessage();
-    nodes.cluster.noteFailure(failed.node.address, failed.getMessage());
+    nodes.noteFailure(failed.node.address, failed.getMessage());
     judge(failed, why);
     // Another node would only add a write to the same log's queue.
     if (failed.code != Code.CODE_OVERLOADED || !changes) {

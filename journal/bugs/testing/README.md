@@ -11,3 +11,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A seed did not replay, one time in two](pre-votes-in-a-random-order.md)
 - [The store's tests passed, and then crashed as they exited](crash-at-exit.md)
 - [A miscompiled flag silenced nodes](miscompiled-flag-silenced-nodes.md)
+- [What the cache evicted changed a simulation's run](eviction-broke-replay.md)

@@ -3,8 +3,9 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 
+use foldhash::quality::SeedableRandomState;
 use parking_lot::RwLock;
 
 use super::table::Table;
@@ -54,6 +55,7 @@ struct Totals {
     tables: RwLock<Vec<Arc<Table>>>,
     /// Where among all rows the last eviction was, as a fraction of 2³².
     hand: AtomicU32,
+    has_fixed_hashes: AtomicBool,
 }
 
 impl BufferPool {
@@ -70,6 +72,12 @@ impl BufferPool {
         let totals = Totals { buffer_bytes_max, cache_bytes, borrowed_bytes, ..Totals::default() };
         let [one_buffer_bytes_max, rows_bytes_max] = [usize::MAX; 2].map(AtomicUsize::new);
         Self(Arc::new(Totals { one_buffer_bytes_max, rows_bytes_max, ..totals }))
+    }
+
+    /// Its stores then evict the same rows in every run. It is for simulations, since clients could make keys collide.
+    pub fn with_fixed_hashes(self) -> Self {
+        self.0.has_fixed_hashes.store(true, Relaxed);
+        self
     }
 
     /// No store's buffer is larger, however few there are.
@@ -97,7 +105,11 @@ impl BufferPool {
     }
 
     pub(super) fn new_table(&self) -> PooledTable {
-        let table = Arc::new(Table::new(Tally::within(&self.0.row_bytes)));
+        let hasher = match self.0.has_fixed_hashes.load(Relaxed) {
+            true => SeedableRandomState::fixed(),
+            false => SeedableRandomState::random(),
+        };
+        let table = Arc::new(Table::new(Tally::within(&self.0.row_bytes), hasher));
         self.0.tables.write().push(table.clone());
         PooledTable { pool: self.clone(), table }
     }

@@ -12,7 +12,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use foldhash::quality::RandomState;
+use foldhash::quality::SeedableRandomState;
 use parking_lot::{Mutex, RwLock};
 use smallvec::SmallVec;
 
@@ -37,9 +37,9 @@ const SETTLED_A_WRITE: usize = 128;
 
 pub(super) struct Table {
     stripes: Box<[Locked; STRIPES]>,
-    /// It is secret, so that no client can make keys collide. It thus decides what is evicted, and
-    /// nothing that a simulation must replay may depend on that.
-    hasher: RandomState,
+    /// It is secret, so that no client can make keys collide. It decides what is evicted, so a simulation
+    /// that must replay has a fixed one.
+    hasher: SeedableRandomState,
     /// Its lock is taken after a stripe's.
     pins: Arc<Mutex<Pins>>,
     counts: Counts,
@@ -68,10 +68,10 @@ fn cost(row: &Row) -> usize {
 }
 
 impl Table {
-    pub fn new(bytes: Tally) -> Self {
+    pub fn new(bytes: Tally, hasher: SeedableRandomState) -> Self {
         Self {
             stripes: Box::new(std::array::from_fn(|_| Locked::default())),
-            hasher: RandomState::default(),
+            hasher,
             pins: Arc::default(),
             rooms: Box::default(),
             counts: Counts { rows: 0.into(), bytes, evictions: 0.into() },

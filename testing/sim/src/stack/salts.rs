@@ -42,7 +42,7 @@ pub fn a_log_is_sealed_once_when_the_last_node_is_upgraded(sim: &Sim) -> Result<
             if node != nodes[0] {
                 let first = system.stage.node(nodes[0]).expect("it runs");
                 let why = first.health().await.expect_err("it must wait beside an early build");
-                assert!(why.contains("upgrade every node to 97c10ed1 first"), "{why}");
+                assert!(why.contains("upgrade every node to 0.8.0 first"), "{why}");
                 assert!(first.log(SHARD).is_none());
             }
             system.not_upgraded.lock().remove(&node);

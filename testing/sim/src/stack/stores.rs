@@ -54,8 +54,10 @@ impl Stores for MemoryStores {
             self.host.mark("fault.rotten_store_opened");
         }
         // So small that buffers turn over, and rows are evicted, all the time.
-        let (disk, pool) =
-            (Hanging(disk, self.read_hangs.clone()), BufferPool::new(8 << 10, 32 << 10));
+        let (disk, pool) = (
+            Hanging(disk, self.read_hangs.clone()),
+            BufferPool::new(8 << 10, 32 << 10).with_fixed_hashes(),
+        );
         let store: Arc<dyn Store> = Arc::new(Buffered::sharing(self.host.clone(), disk, &pool));
         self.opened.lock().insert(shard, Arc::downgrade(&store));
         Ok(store)

@@ -49,7 +49,7 @@ fn an_answer_from_the_machines_clock() {
 #[test]
 fn a_row_in_the_order_of_a_hash_table() {
     fn step(_: &Flawed, txn: &mut Txn, number: u64) -> u64 {
-        txn.put_value(b"set", &HashSet::<u64>::from_iter(0..number));
+        txn.put_value(b"set", &Vec::from_iter(HashSet::<u64>::from_iter(0..number)));
         number
     }
     assert_caught(|| flawed(step), "ReplicasAgree");

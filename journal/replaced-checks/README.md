@@ -73,3 +73,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [Scripts that upgraded 0.7.0 node by node](upgrades-from-070.md)
 - [A multi no longer empties the replicas' histories](a-multi-that-no-longer-empties-the-history.md)
 - [A stored `HashSet` is no longer a flaw](a-hash-set-that-is-no-flaw.md)
+- [One member of the MetaStore stays in a silent zone](one-member-stays-in-a-silent-zone.md)

@@ -106,16 +106,19 @@ fn one_of_three_zones_loses_power_and_needs_no_operator() {
     }
 }
 
-/// Shards wait thirty times `replace_after` for a zone, which is longer than this test would.
+/// Shards wait thirty times `replace_after` for a zone, which is longer than this test would. The last member
+/// stays there, since another zone would else have a majority.
 #[test]
-fn the_meta_store_leaves_a_silent_zone_so_that_a_reboot_does_not_stop_it() {
+fn the_meta_store_keeps_one_member_in_a_silent_zone_so_that_a_reboot_does_not_stop_it() {
     let mut site =
         Site::start(9, &["--zones", "3", "--shards", "2", "--tune", "replace_after='12s'"]);
     let zone = site.zone("z2");
-    site.cut_power(&zone);
     let members = |site: &Site| site.cluster.status().unwrap().meta_store.members;
-    assert!(comes_true(|| members(&site).iter().all(|member| !zone.contains(member))));
-    let member = members(&site)[0];
+    let in_zone = |site: &Site| members(site).iter().filter(|it| zone.contains(it)).count();
+    assert_eq!(in_zone(&site), 2);
+    site.cut_power(&zone);
+    assert!(comes_true(|| in_zone(&site) == 1));
+    let member = members(&site).into_iter().find(|it| !zone.contains(it)).unwrap();
     site.cut_power(&[member]);
     site.boot(&[member]);
     site.expect_service();

@@ -44,3 +44,5 @@ The fifteen runs of storms below all held, with 1,019,166 recorded calls, 664 fa
 - It left out the first round's clients that only timed outages and listed errors, with their troubles of 10 s, and its random delays of threads and syncs that took seconds.
 - A transaction that was under way at a restore point ends after the restore, so its rows have new versions and later ends of their TTLs. The check of restores now finds such rows by their columns.
 - Of a write that goes to two nodes at once, a quota may refuse the try that comes first. The check of retries raised a false alarm at that, and now leaves that try out.
+
+The last two changes went too far, and [were narrowed](../replaced-checks/two-checks-of-the-witness-that-were-too-loose.md).

@@ -125,6 +125,10 @@ func (c *checker) checkRetries() {
 		}
 		first := c.byID[o.RetryOf]
 		if !o.isAnswered() {
+			// A quota may refuse a twin that was sent before there was an answer to give.
+			if o.IsOverQuota && max(o.Start, o.SentAt) < first.End {
+				continue
+			}
 			isRejected := strings.Contains(o.Err, "code = InvalidArgument") || strings.Contains(o.Err, "code = Aborted") || strings.Contains(o.Err, "code = PermissionDenied")
 			c.expect("retries", !isRejected, o.DB+": a retry was rejected", o, first)
 			continue

@@ -113,6 +113,15 @@ func told(outcome Outcome) func(*Record, *Op) bool {
 	return func(_ *Record, o *Op) bool { o.Outcome = outcome; return true }
 }
 
+// overQuota adds a twin of the write, which is sent so long after its answer, and which a quota refuses.
+func overQuota(after int64) forgery {
+	return forgeOps("table", "write", OK, func(r *Record, o *Op) bool {
+		r.Ops = append(r.Ops, &Op{ID: o.ID + 1<<40, DB: o.DB, Kind: "retry", RetryOf: o.ID, Start: o.Start, SentAt: o.End + after,
+			Outcome: Refused, Err: "code = PermissionDenied", IsOverQuota: true})
+		return true
+	})
+}
+
 // neverApplied adds an acknowledged twin of the write.
 func neverApplied(r *Record, o *Op) bool {
 	twin := *o
@@ -172,6 +181,7 @@ var forgeries = map[string]struct {
 		})
 	})},
 	"table: a retry with another answer": {"retries", "another", forgeOps("table", "retry", OK, func(_ *Record, o *Op) bool { o.Version += 100; return true })},
+	"table: a quota refuses a late twin": {"retries", "rejected", overQuota(1)},
 	"table: a version that held":         {"writes", "held", forgeOps("table", "write", Unmet, func(_ *Record, o *Op) bool { o.Mutations = nil; return true })},
 	"table: an old token": {"fencing", "lower", forgeOps("table", "write", OK, func(_ *Record, o *Op) bool {
 		return when(o.Token > 0, func() { o.Token = 1 })
@@ -308,6 +318,14 @@ var forgeries = map[string]struct {
 
 func TestTheGoodRecordPasses(t *testing.T) {
 	if _, findings := check(goodRecord(t)); len(findings) > 0 {
+		t.Fatal(findings[0])
+	}
+}
+
+func TestAQuotaMayRefuseAnEarlyTwin(t *testing.T) {
+	r := goodRecord(t)
+	overQuota(-1)(r)
+	if _, findings := check(r); len(findings) > 0 {
 		t.Fatal(findings[0])
 	}
 }

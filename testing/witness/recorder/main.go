@@ -107,7 +107,6 @@ func awaitService() {
 
 // addRestored makes the reads of a restored cluster look as if they had been made at its moment.
 func addRestored(original *Record, momentMs int64) {
-	const labelLag, labelLead = 2*second + 10_000, 10_000
 	readTable()
 	readAccounts()
 	if *suffix == "" {
@@ -115,8 +114,8 @@ func addRestored(original *Record, momentMs int64) {
 		readZooKeeper()
 		expectNewVersions(original)
 	}
-	takeOldVersions(original)
-	// A point's label is up to 2 s later than its instant. And a point that has a write has all that was acknowledged before that was sent.
+	restoreOf(original, momentMs, *suffix != "").takeOldRows(record.Ops)
+	// A point that has a write has all that was acknowledged before that was sent.
 	earliest, latest, byID := momentMs*1000-labelLag, momentMs*1000+labelLead, original.byID()
 	for _, o := range record.Ops {
 		var writers []int64

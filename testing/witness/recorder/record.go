@@ -78,6 +78,7 @@ type Op struct {
 	Version        uint64
 	Rows           []Row
 	RetryOf        int64 // The answered write that this sends again.
+	SentAt         int64 // When the last try of a table's write was sent.
 	IsOverQuota    bool  // Some try was refused for that.
 
 	PartOf int64 // The write to another partition that is in one transaction with this.

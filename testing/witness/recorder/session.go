@@ -48,8 +48,7 @@ func (s *session) send(o *Op, tries int, try func(o *Op) error) {
 	if !o.isAnswered() && twin.Outcome != Refused {
 		*o, twin = twin, *o
 	}
-	// A quota may refuse the one that came first, since there was no answer to give yet.
-	if twin.isAnswered() || o.Outcome == OK && !twin.IsOverQuota {
+	if twin.isAnswered() || o.Outcome == OK {
 		twin.ID, twin.Kind, twin.RetryOf = ids.Add(1), "retry", o.ID
 		done(&twin)
 	}
@@ -60,6 +59,7 @@ func (s *session) repeat(o *Op, tries int, try func(o *Op) error) {
 	defer func() { o.End = now() }()
 	isInDoubt := false
 	for end := time.Now().Add(hangTime); tries > 0; tries-- {
+		o.SentAt = now()
 		err := try(o)
 		if err == nil {
 			return

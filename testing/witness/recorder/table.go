@@ -450,28 +450,6 @@ func startTable() (readBack func()) {
 	}
 }
 
-// takeOldVersions finds by their columns which versions restored rows had. All rows of a restored table have new ones.
-// In a restored cluster only those have whose transaction was under way, and their TTLs begin anew.
-func takeOldVersions(original *Record) {
-	byColumns := func(row Row) Row {
-		row.Version, row.ExpiresMs = 0, min(row.ExpiresMs, 1)
-		return row
-	}
-	highest, oldRows := original.highestVersion(), map[Row]Row{}
-	for _, change := range original.TableHistory {
-		oldRows[byColumns(change.stored())] = change.stored()
-	}
-	for _, o := range record.Ops {
-		for i, row := range o.Rows {
-			if old, ok := oldRows[byColumns(row)]; ok && o.DB == "table" && (*suffix != "" || row.Version > highest) {
-				// A TTL may end later than it did, and no sooner.
-				old.ExpiresMs = min(old.ExpiresMs, row.ExpiresMs)
-				o.Rows[i] = old
-			}
-		}
-	}
-}
-
 func (r *Record) highestVersion() (highest uint64) {
 	for _, row := range r.TableHistory {
 		highest = max(highest, row.Version)

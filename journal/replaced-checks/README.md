@@ -74,3 +74,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [A multi no longer empties the replicas' histories](a-multi-that-no-longer-empties-the-history.md)
 - [A stored `HashSet` is no longer a flaw](a-hash-set-that-is-no-flaw.md)
 - [One member of the MetaStore stays in a silent zone](one-member-stays-in-a-silent-zone.md)
+- [Two checks of the witness were relaxed too far](two-checks-of-the-witness-that-were-too-loose.md)

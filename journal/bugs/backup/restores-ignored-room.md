@@ -11,6 +11,8 @@ The command does not wait for a minority that has no room. If a majority has non
 
 No size is checked beforehand, since the archive's names give none, and the log may delete what the snapshot has. A cluster's restore may still use a disk to its end: the rule for writes counts each store twice, and would refuse some restores that fit.
 
+At first a builder judged its failure only by the room that it measured afterwards. CI then failed once: the store had met a full disk, and the measurement did not show that. The store's own error now counts too.
+
 ## Cost
 A restore that cannot fit reads the archive on most of the shard's nodes in turn before it says so.
 

@@ -115,6 +115,7 @@ impl Node {
         let why = tokio::select! {
             biased;
             built = building => match built {
+                Err(AdminError::NoRoom(why)) => why,
                 Err(why) if budget.headroom().await.room_for_repair() <= 0 => why.to_string(),
                 outcome => return outcome,
             },

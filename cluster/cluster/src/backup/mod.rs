@@ -243,6 +243,7 @@ impl From<BackupError> for AdminError {
     fn from(error: BackupError) -> Self {
         match error {
             BackupError::Unavailable(why) => Self::Unavailable(why),
+            BackupError::Disk(why) => Self::NoRoom(why),
             refusal => Self::Invalid(refusal.to_string()),
         }
     }

@@ -34,6 +34,9 @@ pub enum BackupError {
     /// It may work later.
     #[error("{0}")]
     Unavailable(String),
+    /// This node's own disk is full, or failing.
+    #[error("{0}")]
+    Disk(String),
     #[error("the backup is damaged: {0} fails its checksum")]
     Damaged(String),
     #[error("the backup is incomplete: {0} is missing")]
@@ -50,7 +53,10 @@ impl From<Failure> for BackupError {
 
 impl From<Fault> for BackupError {
     fn from(fault: Fault) -> Self {
-        Self::Unavailable(fault.to_string())
+        match fault {
+            Fault::Disk(why) => Self::Disk(why),
+            fault => Self::Unavailable(fault.to_string()),
+        }
     }
 }
 

@@ -122,6 +122,12 @@ fn the_meta_store_keeps_one_member_in_a_silent_zone_so_that_a_reboot_does_not_st
     site.cut_power(&[member]);
     site.boot(&[member]);
     site.expect_service();
+    // Time for the last one to be replaced too, if it wrongly may.
+    std::thread::sleep(std::time::Duration::from_secs(30));
+    let settled = members(&site);
+    let counts = ["z1", "z2", "z3"]
+        .map(|name| site.zone(name).iter().filter(|it| settled.contains(it)).count());
+    assert_eq!(counts, [2, 1, 2]);
 }
 
 #[test]

@@ -33,7 +33,7 @@ struct Rig {
 }
 
 fn run(test: impl AsyncFn(Rig)) {
-    for format in [Format::OLDEST_LOGGED, Format::NEWEST] {
+    for format in [Format::OLDEST_LOGGED, Format::PREVIOUS, Format::NEWEST] {
         run_in(format, &test);
     }
 }

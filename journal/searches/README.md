@@ -34,3 +34,4 @@ Reviews, audits and hunts for bugs: what each tried, and what it found.
 - [Three leads about backups and time in 0.8.0](leads-about-backups-in-0.8.0.md)
 - [The customer's leads about clients of 0.8.0](leads-about-clients.md)
 - [Three leads of the customer's list on rights and losses](leads-on-rights-and-losses.md)
+- [What independent testers found in 0.8.0, and in its fixes](testers-of-090.md)

@@ -1,0 +1,30 @@
+# What independent testers found in 0.8.0, and in its fixes
+
+Six testers, who are models, tried the unchanged programs. Three had 0.8.0, and three had the first fixes for 0.9.0 (02f09415) and read those changes.
+Each find repeated, and passed without its trigger. The open ones are in [the known issues](../../docs/known-issues.md), with their scripts.
+
+| part | found | still open |
+| --- | --- | --- |
+| 0.8.0: [a record of calls under overlapping faults](../runs/overlapping-faults-at-06c95cc3.md) | 1 | none |
+| 0.8.0: clients, and databases and layers of one's own | 7 | none, but a layer must call `review` |
+| 0.8.0: S3, large stores, imports and many shards | 8 | `archive_outage_refuses_writes`, `import_hangs_on_full_tmpdir` |
+| the fixes of backups, recoveries and upgrades | 5 | none |
+| the fixes of clients, rights and audits | 8 | `transaction_fails_own_check_on_state_that_never_was`, `retry_in_another_order_applies_twice_across_upgrade`, `verify_is_ok_though_disk_was_not_read`, `unheard_drain_outlives_revoke`, `removed_node_outlives_revoke` |
+| the gateways' stream, catching up and zones | 3 | `zk_one_watcher_stalls_gateways_calls`, `two_floods_expire_gateways_leases`, `far_gateway_drops_short_sessions_at_a_move` |
+
+## What held
+- 405 tables and 155 instances were restored after drops under load, through 49 faults, 21 splits and two upgrades. Of 1,448 restores from archives with one object lost or cut, none was short in silence.
+- 2,768 transactions were retried at once in shuffled order, under kills, pauses and splits. Each applied once. None of 299 writes with a stale fence was acknowledged.
+- Gateways had about 100 faults and 110,000 checked calls, with no wrong answer, and no session expired between new builds. In 39 outages of zones in turn, no zone got a majority.
+
+## What no tester has tried
+The gate that a stopping node closes, the fixes for databases of one's own, the fixes of the testers' own finds, and TLS at the new stream.
+
+## Leads
+- `verify` seems not to read the log's files. The audit line of `instance restore` seems to lack the instance. A revocation of a grant that is not held is logged as `done`.
+- Old sessions may expire at their claim's shard after an upgrade. After a restore, each of five Python clients' first write ended as unknown.
+- A catch-up at 50 Mbit/s moves 3.5 times its backlog, and with a second returning node paused, one was not healthy after 100 s.
+- A round trip of 300 ms, a flood and a hung replica ended leases of 2 and 3 s, once. A gateway's run at 1 Gbit/s did not return to health after three faults, once.
+- Nodes wrote into a vacated archive folder in 3 of 22 outages. `table restore` can say that no point has a table, 3 s before one has. An `instance restore` after a drop once found its port in use.
+- A node with 16 shards passed 3 GB around the start of a backup, once, on 0.8.0.
+- A restore of a custom database's backup by the plain program says why it cannot, and keeps retrying.

@@ -36,3 +36,4 @@ Measurements and checks of earlier builds. [The benchmarks](../../docs/benchmark
 - [Catching up, a table's restore and a flood's neighbour](floods-and-a-restore-at-9a19a819.md), at 9a19a819
 - [The other goals](other-goals.md), each with its command and its last run
 - [Overlapping faults](overlapping-faults-at-06c95cc3.md), at 06c95cc3
+- [What the fixes of 0.9.0 cost](cost-of-the-fixes-at-32b88dd0.md), at 32b88dd0, with a backup running

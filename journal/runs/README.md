@@ -26,6 +26,7 @@ Measurements and checks of earlier builds. [The benchmarks](../../docs/benchmark
 - [Where the time goes on 400 servers](where-the-time-goes-on-400-servers.md), at 59003223
 - [The promises under heavy load, after 59003223](promises-under-heavy-load-after-59003223.md)
 - [400 servers with gateways](four-hundred-servers-with-gateways.md), at 753d9c29, 3b4fd97f and 882d1703
+- [400 servers with cheaper rounds](four-hundred-servers-with-cheaper-rounds.md)
 - [Calls a core after the new rounds](after-the-new-rounds.md), at 9a4144ca, in turn with 97c10ed1
 - [The namespace's floors through gateways](sessions-at-e7ad1221.md), at e7ad1221
 - [The floors of large clusters](large-clusters-at-15c0033b.md), at 15c0033b

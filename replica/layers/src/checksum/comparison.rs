@@ -34,7 +34,7 @@ pub(super) enum DigestReply {
     Digest(u128),
     Working,
     Behind,
-    /// It skipped that position, or has forgotten it.
+    /// It skipped that position, has forgotten it, or could not read its disk.
     Unknown,
 }
 

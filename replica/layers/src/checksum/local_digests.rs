@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stratum_host::{DiskPace, Instant, WallTime};
 use stratum_stack::{Condition, Context, Fault, Feature, Position, View};
+use stratum_store::StoreError;
 use tokio::sync::{Notify, mpsc};
 
 use super::comparison::{DigestReply, Question, gather};
@@ -186,13 +187,24 @@ impl LocalDigests {
                 }
             };
             let (digest, scrubbed) = futures::join!(digesting, scrubbing);
-            let digest = digest.and_then(|digest| Ok(scrubbed.map(|()| digest)?));
+            let digest = digest.and_then(|digest| match scrubbed {
+                // As when the node is short of open files. To stop the replica would not mend that.
+                Err(StoreError::Disk(why)) => {
+                    tracing::error!(
+                        "an audit could not read the store's files from the disk: {why}"
+                    );
+                    Ok(None)
+                }
+                scrubbed => Ok(scrubbed.map(|()| Some(digest))?),
+            });
             host.mark("checksum.digested");
             self.state.lock().part_began = None;
-            let reply = digest.clone().map_or(DigestReply::Unknown, DigestReply::Digest);
+            let reply =
+                digest.clone().ok().flatten().map_or(DigestReply::Unknown, DigestReply::Digest);
             self.state.lock().audits.entry(position).and_modify(|audit| *audit = reply);
             match digest {
-                Ok(digest) => _ = digested.try_send((store, position, digest)),
+                Ok(Some(digest)) => _ = digested.try_send((store, position, digest)),
+                Ok(None) => {}
                 Err(Fault::Damaged(_)) if self.state.lock().may_be_unreadable => {}
                 Err(fault) => self.report(store, fault),
             }

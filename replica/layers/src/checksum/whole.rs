@@ -61,16 +61,10 @@ pub(super) async fn scrub(
     loop {
         // Each part reads ahead in every unmerged file, so a brief one would mostly do that.
         let start = pace.begin_part(LONG_PART_BYTES);
-        let checking = move || Ok(scrub.check_part(LONG_PART_BYTES)?.then_some(scrub));
-        scrub = match host.unblock(checking).await {
-            Ok(Some(rest)) => rest,
-            Ok(None) => return Ok(()),
-            // As when the node is short of open files. To stop the replica would not mend that.
-            Err(StoreError::Disk(why)) => {
-                tracing::error!("an audit could not read the store's files from the disk: {why}");
-                return Ok(());
-            }
-            Err(damage) => return Err(damage),
+        let checking = move || scrub.check_part(LONG_PART_BYTES).map(|more| more.then_some(scrub));
+        scrub = match host.unblock(checking).await? {
+            Some(rest) => rest,
+            None => return Ok(()),
         };
         pace.end_part(start).await;
     }

@@ -1,8 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """A store's file is damaged behind the node's cache, and the node is short of open files while `/v1/verify` runs.
 
-The answer must not be `ok` with no replica missing (G8; guarantees.md: each "reads its files from the disk, past every cache").
-The cause: `whole::scrub` logs a `StoreError::Disk` and gives `Ok`, so the replica answers with its digest. CONTROL=1 leaves the limit as it is.
+The answer must not be `ok`, since that replica has not read its files from the disk. CONTROL=1 leaves the limit as it is.
 """
 import base64
 import os

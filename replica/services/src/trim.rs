@@ -372,7 +372,8 @@ impl Trim {
     }
 
     /// The first position that a replica worth waiting for still needs. One that has flushed as far
-    /// as the quorum needs more only for the backup, which no snapshot could make up for.
+    /// as the quorum needs more only for the backup, which no snapshot could make up for. So that gives
+    /// way to the disks' room only if it is overdue.
     fn still_needed(
         &self,
         claimants: &BTreeMap<NodeId, Claimant>,
@@ -386,8 +387,9 @@ impl Trim {
             None if claimant.is_away(now) => self.is_worth_keeping_for(claimant, samples),
             None => looked < claimant.goal_due,
         };
+        let is_backup_punctual = self.context.pins_due().is_none_or(|due| now < due);
         let needs = claimants.values().filter(is_awaited).map(|claimant| {
-            if claimant.flushed >= Some(safe) {
+            if claimant.flushed >= Some(safe) && is_backup_punctual {
                 claimant.needs
             } else {
                 claimant.needs.max(affordable)

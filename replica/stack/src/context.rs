@@ -268,6 +268,16 @@ impl<S: Service> Context<S> {
         self.shared.pins.lock().iter().min().copied()
     }
 
+    /// For the replica whose work moves the pins of all: when that should next be done. Once that has
+    /// passed, those pins give way before the disks fill.
+    pub fn set_pins_due(&self, due: Option<Instant>) {
+        *self.shared.pins_due.lock() = due;
+    }
+
+    pub fn pins_due(&self) -> Option<Instant> {
+        *self.shared.pins_due.lock()
+    }
+
     /// Like [`Log::read`], but only entries that this replica has applied, each in the form in
     /// which it did. An entry that no replica has applied may yet be [skipped](crate::Skip).
     pub async fn read_applied(&self, from: Position, bytes_max: usize) -> Result<Entries, Trimmed> {

@@ -44,6 +44,8 @@ use crate::reclaim::LongViews;
 /// How soon a replica notices that it has come to lead, or has ceased to.
 const TICK: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
+/// A round that ends this much later than two should take is overdue.
+const ROUND_ALLOWANCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schedule {
@@ -163,8 +165,14 @@ impl Backup {
 
     fn stand_down(&self) {
         *self.due.lock() = None;
+        self.context.set_pins_due(None);
         self.held_up.lock().clear();
         *self.upload.lock() = None;
+    }
+
+    fn expect_next_round(&self, job: &Job) {
+        let patience = 2 * job.schedule.ship_every + ROUND_ALLOWANCE;
+        self.context.set_pins_due(Some(self.context.host().now() + patience));
     }
 
     pub fn failures(&self) -> Counter {
@@ -234,6 +242,9 @@ impl Backup {
                 }
             }
             self.due.lock().get_or_insert(host.now() + job.schedule.ship_every);
+            if self.context.pins_due().is_none() {
+                self.expect_next_round(job);
+            }
             let Err(why) = tokio::select! {
                 biased;
                 () = self.until_leading(false) => continue,

@@ -124,6 +124,7 @@ impl Backup {
                 // This replica may never come to that position.
                 () = self.until_history_leaves(mark) => Err(parted()),
             }?;
+            self.expect_next_round(job);
             let has_base = progress.has_base.load(Relaxed);
             // Pruning may delete the origin once there is a base.
             has_origin &= !has_base;

@@ -63,6 +63,7 @@ pub(crate) struct Shared {
     pub(super) stuck: Mutex<Stuck>,
     pub(super) shortcut: Shortcut,
     pub pins: Mutex<Vec<Position>>,
+    pub pins_due: Mutex<Option<Instant>>,
     pub left: Notify,
     /// Each receiver is a [guest](super::Replica::admit_guest).
     pub guests: watch::Sender<()>,
@@ -110,6 +111,7 @@ impl Shared {
             stuck: Mutex::default(),
             shortcut: Shortcut::default(),
             pins: Mutex::default(),
+            pins_due: Mutex::default(),
             left: Notify::new(),
             guests: watch::Sender::new(()),
             lookout: Lookout::default(),

@@ -55,7 +55,7 @@ impl<D: Database> Directory<D> for Node {
     ) -> Result<bool, Failure> {
         if new.configuration.is_dropped && !old.configuration.is_dropped && old.operation.is_none()
         {
-            self.take_point_before_drop().await;
+            self.take_point_before_drop(id).await;
         }
         let swap = |dataset: Option<Dataset>| {
             let dataset = dataset.filter(|it| it.id == id && it.notes == *old)?;

@@ -73,3 +73,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Restores took no notice of room](restores-ignored-room.md)
 - [One slow node lengthened restored rows' TTLs](slow-node-lengthened-restored-ttls.md)
 - [A restore took an earlier table or instance of the same name](restore-took-an-earlier-namesake.md)
+- [A dropped table lacked its last writes in another cluster](drop-unknown-to-another-cluster.md)

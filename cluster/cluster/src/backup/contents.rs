@@ -46,7 +46,7 @@ pub struct Restorable {
     pub is_earlier: bool,
     /// The shards that may lack writes which others' writes came after.
     pub behind: Vec<LogId>,
-    /// Why it may lack writes that were acknowledged before a drop.
+    /// Why it may lack writes that were acknowledged before a drop, or that a later point had.
     pub shortfall: Option<String>,
     /// The dataset whose drop its recipes lead to. It then has no other, and is later than its point.
     pub dropped: Option<DatasetId>,
@@ -137,15 +137,28 @@ impl Contents {
             Wanted::Latest if self.are_moments_newer().await? => {
                 self.moments.at(self.moments.latest()?).await?
             }
-            Wanted::Latest => match self.points.latest().await? {
-                Some(point) => self.of_point(point).await?,
-                None if self.moments.is_empty() => {
-                    return Err(BackupError::Incomplete("a whole point".into()));
-                }
-                None => self.moments.at(self.moments.latest()?).await?,
-            },
+            Wanted::Latest => self.latest().await?,
         };
         self.take_newest_rights(&mut chosen.map).await.map(|()| chosen)
+    }
+
+    async fn latest(&self) -> Result<Restorable, BackupError> {
+        let (point, doubtful) = self.points.latest().await?;
+        let chosen = match point {
+            Some(point) => self.of_point(point).await?,
+            None if self.moments.is_empty() => {
+                return Err(BackupError::Incomplete("a whole point".into()));
+            }
+            None => self.moments.at(self.moments.latest()?).await?,
+        };
+        let shortfall = doubtful.map(|numbers| {
+            format!(
+                "no later point is whole, and the archive does not show whether points {} to {} were skipped or are lost",
+                numbers.start,
+                numbers.end - 1
+            )
+        });
+        Ok(Restorable { shortfall, ..chosen })
     }
 
     pub(super) async fn take_newest_rights(&self, map: &mut SavedMap) -> Result<(), BackupError> {

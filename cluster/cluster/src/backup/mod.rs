@@ -10,12 +10,14 @@
 //! contents     what an archive can be restored to, by its `point_index`
 //! restore      founds a cluster on that, and `instances` restores one by itself
 //! named        finds the last state of one dataset or instance, also after its drop
+//! drop_notices tell the archive of a drop before its points do
 //! export       reads one dataset out of it
 //! legacy       the same for archives of formats 1 to 7
 //! ```
 
 mod clocks;
 mod contents;
+mod drop_notices;
 mod export;
 mod instances;
 mod legacy;
@@ -137,8 +139,11 @@ impl Backups {
         SinceStart { first_shards, unstored }: &SinceStart,
     ) {
         let alerts = Alerts::new(self.node.clone());
-        let _serving =
-            (alerts.serve(has_points.then_some(schedule.ship_every)), self.serve_drops(vault));
+        let _serving = (
+            alerts.serve(has_points.then_some(schedule.ship_every)),
+            self.serve_drops(vault),
+            self.serve_drop_notices(vault),
+        );
         let job = |replica: &Replica| {
             let dates = if has_points { None } else { Some(legacy::dates_of(replica)?) };
             Some(Job {

@@ -12,6 +12,7 @@ use stratum_services::backup::{BackupError, BackupId, Vault};
 use stratum_stack::{Dataset, DatasetId, Position, TokenFloor};
 use stratum_types::LogId;
 
+use super::drop_notices::DropNotice;
 use super::plan::{PLAN, PlanRecord};
 use super::points::SavedPoint;
 use super::saved_map::SavedMap;
@@ -107,6 +108,13 @@ impl Closing {
 }
 
 impl Named {
+    fn notice_for(&self, id: u32) -> DropNotice {
+        match self {
+            Self::Dataset { .. } => DropNotice::Dataset(DatasetId(id)),
+            Self::Instance(_) => DropNotice::Instance(LogId(id)),
+        }
+    }
+
     pub(super) fn id_in(&self, map: &SavedMap) -> Option<u32> {
         match self {
             Self::Dataset { database, name } => map.open_dataset(database, name).map(|it| it.id.0),
@@ -118,7 +126,7 @@ impl Named {
 impl Contents {
     /// The most that can be restored of what it was [narrowed to](Self::of). Its
     /// [`shortfall`](Restorable::shortfall) says if that may lack writes from before a drop. `fate` is the
-    /// word of the backup's own cluster.
+    /// word of the backup's own cluster. Without that, it goes by the notices of drops.
     pub async fn last(&self, fate: Option<Fate>) -> Result<Restorable, BackupError> {
         let (named, found) = self.named.as_ref().expect("it was narrowed to a name");
         let doubt = match found.lost_map {
@@ -135,10 +143,13 @@ impl Contents {
             }
             None => None,
         };
+        let is_dropped = found.is_dropped
+            || match fate {
+                Some(fate) => fate.is_dropped,
+                None => named.notice_for(found.id).is_in(&self.vault).await?,
+            };
         let (chosen, lack) = match named {
-            _ if !found.is_dropped && !fate.is_some_and(|it| it.is_dropped) => {
-                (self.choose(Wanted::Latest).await?, None)
-            }
+            _ if !is_dropped => (self.choose(Wanted::Latest).await?, None),
             Named::Dataset { database, name } => match self.at_drop(database, name, found).await {
                 Ok(chosen) => (chosen, None),
                 Err(why @ BackupError::Unavailable(_)) => return Err(why),
@@ -158,7 +169,7 @@ impl Contents {
         };
         let is_other = chosen.point.is_some() && named.id_in(&chosen.map) != Some(found.id);
         let other = "this is an earlier one of that name, since no whole point has the last";
-        let shortfall = is_other.then(|| other.to_owned()).or(doubt).or(lack);
+        let shortfall = is_other.then(|| other.to_owned()).or(doubt).or(lack).or(chosen.shortfall);
         Ok(Restorable { shortfall, ..chosen })
     }
 

@@ -1,6 +1,7 @@
 //! Finds restore points in an archive: by number, by time, or the latest.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -239,13 +240,15 @@ impl PointIndex {
         Err(BackupError::Refused(format!("it has no whole point for that time{advice}")))
     }
 
-    /// It fails, and does not settle for an earlier one, if something that was shipped has gone.
-    pub async fn latest(&self) -> Result<Option<SavedPoint>, BackupError> {
-        let Some(newest) = self.newest else { return Ok(None) };
+    /// It fails, and does not settle for an earlier one, if something that was shipped has gone. Where
+    /// the archive cannot show that, it also gives the later numbers that may be those of lost points.
+    pub async fn latest(&self) -> Result<(Option<SavedPoint>, Option<Range<u64>>), BackupError> {
+        let Some(newest) = self.newest else { return Ok((None, None)) };
         self.newest_map().await.transpose()?;
+        let mut doubtful = None;
         for (index, &batch) in self.batches.iter().enumerate().rev() {
             if let Some(&next) = self.batches.get(index + 1).filter(|it| it.first <= self.last) {
-                self.check_none_is_lost_between(batch, next).await?;
+                doubtful = doubtful.or(self.doubtful_between(batch, next).await?);
             }
             if !self.may_serve(&batch) {
                 continue;
@@ -253,7 +256,7 @@ impl PointIndex {
             let points = self.points_of(batch).await?.into_iter().rev();
             for point in points.filter(|point| point.number <= self.last) {
                 match self.parts(&point).await {
-                    Ok(_) => return Ok(Some(point)),
+                    Ok(_) => return Ok((Some(point), doubtful)),
                     Err(why @ BackupError::Incomplete(_)) => {
                         self.check_is_unshipped(&point, newest, why).await?
                     }
@@ -263,21 +266,30 @@ impl PointIndex {
                 }
             }
         }
-        Ok(None)
+        if let Some(&first) = self.batches.first().filter(|it| it.first > 1) {
+            let previous = Link::point_before(&Link::list(&self.vault).await?, first);
+            doubtful = doubtful.or((previous != Some(0)).then_some(1..first.first));
+        }
+        Ok((None, doubtful))
     }
 
-    /// Before format 9 there are no links, and only the head and the printed point tell.
-    async fn check_none_is_lost_between(&self, one: Batch, next: Batch) -> Result<(), BackupError> {
+    /// It fails if a point between them is known to be lost. Before format 9 there are no links, so a
+    /// lost batch may look like the numbers that a new taker skips.
+    async fn doubtful_between(
+        &self,
+        one: Batch,
+        next: Batch,
+    ) -> Result<Option<Range<u64>>, BackupError> {
         let between = one.last + 1..next.first;
         if between.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
         let previous = Link::point_before(&Link::list(&self.vault).await?, next);
         let known =
             self.head.batches.iter().map(|it| it.last).chain(previous).chain([self.printed]);
         match known.filter(|number| between.contains(number)).max() {
             Some(number) => Err(BackupError::Incomplete(format!("point {number}"))),
-            None => Ok(()),
+            None => Ok(previous.is_none().then_some(between)),
         }
     }
 

@@ -10,6 +10,7 @@ use stratum_services::backup::{BackupError, Schedule, Vault, delete_all, prune};
 use stratum_stack::{Mark, WallTime};
 use stratum_types::LogId;
 
+use super::drop_notices::DropNotice;
 use super::points::{Batch, Ends, Link};
 use super::saved_map::SavedMap;
 use super::{Backups, legacy, unless_lost};
@@ -71,6 +72,7 @@ async fn prune_archive(
     }
     delete_all(&vault, batches[..expired].iter().map(|batch| batch.name()).collect()).await?;
     Link::delete_before(&vault, *oldest).await?;
+    DropNotice::delete_before(&vault, oldest.from).await?;
     legacy::delete_aliases_before(&vault, oldest.first).await?;
 
     let points = oldest.read(&vault).await?;

@@ -6,10 +6,11 @@ use serde::{Deserialize, Serialize};
 use stratum_log::MetaStore;
 use stratum_net::{Handler, Message, Request};
 use stratum_services::backup::{BackupError, Vault};
-use stratum_stack::{Feature, WallTime};
+use stratum_stack::{DatasetId, Feature, WallTime};
 use stratum_types::LogId;
 
 use super::Backups;
+use super::drop_notices::DropNotice;
 use super::named::Closing;
 use super::plan::{PLAN, PlanRecord};
 use super::point_index::PointIndex;
@@ -191,7 +192,7 @@ impl Node {
     }
 
     /// As far as this node has heard.
-    fn takes_points(&self) -> bool {
+    pub(super) fn takes_points(&self) -> bool {
         let record = PlanRecord::decode(&self.meta().watch(PLAN).borrow());
         self.format().has(Feature::RestorePoints)
             && record.is_ok_and(|it| it.is_some_and(|it| it.plan.is_some()))
@@ -199,7 +200,7 @@ impl Node {
 
     /// So that the cluster can be restored to just before a table's drop, and the table is in some point
     /// however briefly it lived. Its own restore goes on from there to the drop.
-    pub(crate) async fn take_point_before_drop(&self) {
+    pub(crate) async fn take_point_before_drop(&self, dataset: DatasetId) {
         let asking = async {
             while self.takes_points() {
                 // A new leader of the MetaStore takes a moment to become the taker.
@@ -212,14 +213,19 @@ impl Node {
                 self.host().sleep(FIRST_PAUSE).await;
             }
         };
-        let _otherwise_an_earlier_point_does = self.host().timeout(TABLE_DROP_WAIT, asking).await;
+        let (_otherwise_an_earlier_point_does, ()) = futures::join!(
+            self.host().timeout(TABLE_DROP_WAIT, asking),
+            self.give_notice(DropNotice::Dataset(dataset))
+        );
     }
 
     /// The same for an instance. Nothing ships its log afterwards, so this also waits for that.
     pub(crate) async fn save_before_drop(&self, shard: LogId) {
         if self.takes_points() {
-            let _it_has_warned =
-                self.peers().call(self.id(), &WaitBeforeDrop(shard), 2 * INSTANCE_DROP_WAIT).await;
+            let (_it_has_warned, ()) = futures::join!(
+                self.peers().call(self.id(), &WaitBeforeDrop(shard), 2 * INSTANCE_DROP_WAIT),
+                self.give_notice(DropNotice::Instance(shard))
+            );
         }
     }
 }

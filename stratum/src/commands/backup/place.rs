@@ -52,7 +52,7 @@ pub struct Moment {
 
 #[derive(clap::Args)]
 pub struct Consent {
-    /// Do not ask before taking a point that is earlier than --at, or may lack writes from before a drop
+    /// Do not ask before taking a point that is earlier than --at, or may lack writes that the backup should have
     #[arg(long)]
     pub yes: bool,
 }
@@ -133,18 +133,7 @@ impl Moment {
         }
         let chosen = chosen.map_err(|why| refusal(why, &contents))?;
         note_behind(&chosen, notes)?;
-        if let Some(why) = &chosen.shortfall {
-            let doubt = format!(
-                "the backup has it as of {}, but may lack later writes: {why}",
-                shown(chosen.time)
-            );
-            ensure!(
-                has_consent || can_ask(),
-                "{doubt}. Pass --yes to take it, or see `stratum backup status` and try again"
-            );
-            writeln!(notes, "Note: {doubt}.")?;
-            ensure!(has_consent || confirm("Take it?")?, "nothing was restored");
-        }
+        accept_shortfall(&chosen, has_consent, notes)?;
         Ok(chosen)
     }
 
@@ -168,6 +157,7 @@ impl Moment {
         }
         let chosen = chosen.map_err(refusal)?;
         note_behind(&chosen, notes)?;
+        accept_shortfall(&chosen, has_consent, notes)?;
         if let Some((at, point)) = self.at.filter(|_| chosen.is_earlier).zip(chosen.point) {
             let earlier = format!(
                 "point {point}, of {}, is {:.3} s earlier than {}, and lacks what was written in between",
@@ -204,6 +194,23 @@ fn note_behind(chosen: &Restorable, notes: &mut impl Write) -> std::io::Result<(
         return Ok(());
     }
     writeln!(notes, "These shards may lack their latest writes: {}.", listed(&chosen.behind))
+}
+
+fn accept_shortfall(
+    chosen: &Restorable,
+    has_consent: bool,
+    notes: &mut impl Write,
+) -> anyhow::Result<()> {
+    let Some(why) = &chosen.shortfall else { return Ok(()) };
+    let doubt =
+        format!("the backup has it as of {}, but may lack later writes: {why}", shown(chosen.time));
+    ensure!(
+        has_consent || can_ask(),
+        "{doubt}. Pass --yes to take it, or see `stratum backup status` and try again"
+    );
+    writeln!(notes, "Note: {doubt}.")?;
+    ensure!(has_consent || confirm("Take it?")?, "nothing was restored");
+    Ok(())
 }
 
 fn can_ask() -> bool {

@@ -34,7 +34,7 @@ They ran on four cores of a crowded machine, three times in turn, so only the st
 - **While a session's shard is down, all of its claimed writes are refused**, also those for healthy shards. With eight shards that is one session in seven. A new session has its shard drawn anew.
 - All claims of a cluster go to seven shards at most, and each of those keeps 250,000 sessions. One session keeps about 50,000 claims that are not settled, where each shard used to keep that many answers.
 - A write that was refused has used up its ID. It may be sent again, but another write may not have it.
-- A first try from before format 9 has no claim, so its retry must keep its order.
+- A first try from before format 9 has no claim, so [its retry asks every part's shard](../../bugs/clients/retry-in-another-order-across-the-upgrade.md).
 
 ## What was checked
 Five nodes ran for 90 s under 18 kills and pauses and four splits. Four callers sent each transaction until it had been answered twice, in a new order and at any node each time. All 5,882 answers were the first.

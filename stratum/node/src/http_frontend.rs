@@ -76,7 +76,8 @@ async fn open_session<D: Database>(
     Extension(Secret(secret)): Extension<Secret>,
 ) -> Json<String> {
     let (client, newest) = (caller.account().client_name(), caller.newest_dataset());
-    let mut session = SessionId::issue_to(client, caller.host(), &secret, newest);
+    let mut session = SessionId::issue_to(client, caller.host(), &secret, newest)
+        .issued_in(caller.common_format(), &secret);
     if permit.has_certificate() {
         session = session.bound_to(client, &secret);
     }

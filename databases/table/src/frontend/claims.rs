@@ -5,6 +5,7 @@
 //! another order. So its ID is first *claimed* at one shard, which follows from the session alone. The claim keeps a
 //! digest that is the same in every order, and the order of the first try.
 
+use futures::future::join_all;
 use stratum_layers::sessions::WriteId;
 use stratum_serving::Served;
 use stratum_stack::{Failure, FailureKind, Feature, digest_of};
@@ -40,6 +41,36 @@ pub(super) async fn claim(
         true => Ok(order),
         false => Err(used()),
     }
+}
+
+/// A try from before format 9 left no claim, and may have had any of the `parts` first. This asks all of their shards, and
+/// says why the request must not be applied now, if any has an answer for its ID or cannot tell.
+pub(super) async fn find_earlier_try(
+    served: &Served<Table>,
+    id: WriteId,
+    parts: &[Command],
+) -> Option<Failure> {
+    if id.session.is_claimed() || parts.len() < 2 {
+        return None;
+    }
+    let ask = |part: &Command| {
+        served.transact(part.clone()).with(id).unless_refused(Some(unanswered())).into_future()
+    };
+    join_all(parts.iter().map(ask)).await.into_iter().find_map(|outcome| match outcome {
+        Err(why) if why == unanswered() => None,
+        Ok(_) | Err(Failure { kind: FailureKind::Invalid, .. }) => Some(FailureKind::Invalid.because(
+            "a write had this session and request number before the upgrade; if it was this one, send its parts in the same order",
+        )),
+        Err(Failure { kind: FailureKind::OutcomeUnknown, .. }) => {
+            Some(FailureKind::Unavailable.because("a part's shard did not answer in time; retry"))
+        }
+        Err(why) => Some(why),
+    })
+}
+
+/// A transaction with this refusal changes nothing, and only gets its first answer, if it has one.
+pub(super) fn unanswered() -> Failure {
+    FailureKind::OverQuota.because("no answer is kept for this request")
 }
 
 pub(super) fn used() -> Failure {

@@ -50,7 +50,8 @@ impl TableStore for Service {
     ) -> Answer<pb::OpenSessionResponse> {
         let newest = self.0.served.newest_dataset();
         let client = permit_of(&request).account().client_name();
-        let mut session = SessionId::issue_to(client, &self.0.host, &self.0.secret, newest);
+        let mut session = SessionId::issue_to(client, &self.0.host, &self.0.secret, newest)
+            .issued_in(self.0.served.common_format(), &self.0.secret);
         if permit_of(&request).has_certificate() {
             session = session.bound_to(client, &self.0.secret);
         }

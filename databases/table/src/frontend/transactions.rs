@@ -36,7 +36,7 @@ pub(super) async fn answer(
     for (id, table) in id.iter().cycle().zip(&tables).filter(|(_, it)| it.id != first.id) {
         writes::write_id(&frontend, &permit, table, id)?;
     }
-    let terms = Terms {
+    let mut terms = Terms {
         attachments,
         fence: fence.as_ref().map(|lock| writes::fence(first.id, lock)),
         // A fence is of the first part's table, so that must stay first.
@@ -45,8 +45,20 @@ pub(super) async fn answer(
     };
     let is_indexed =
         tables.iter().zip(&commands).any(|(table, it)| minds(&global::indexes_of(table), it));
-    let mut order = Vec::from_iter(0..commands.len());
+    let send = async |commands, terms: Terms| match is_indexed {
+        true => Box::pin(frontend.tables.by(permit.account()).transact(commands, terms)).await,
+        false => terms.begin(&served, commands).await,
+    };
+    let (mut order, mut earlier_try) = (Vec::from_iter(0..commands.len()), None);
     if let Some(id) = unclaimed {
+        earlier_try = Box::pin(claims::find_earlier_try(&served, id, &commands)).await;
+        if earlier_try.is_some() {
+            terms.refusal = Some(claims::unanswered());
+            // A claim that another order has made since must not hide that try's answer.
+            if let Ok(first_answer) = Box::pin(send(commands.clone(), terms.clone())).await {
+                return response(first_answer, &order);
+            }
+        }
         order = Box::pin(claims::claim(&served, id, &commands)).await.map_err(translate)?;
         if fence.is_some() && tables[order[0]].id != first.id {
             return Err(translate(claims::used()));
@@ -54,10 +66,9 @@ pub(super) async fn answer(
         let mut given = Vec::from_iter(commands.into_iter().map(Some));
         commands = order.iter().filter_map(|&part| given[part].take()).collect();
     }
-    let transacted = match is_indexed {
-        true => Box::pin(frontend.tables.by(permit.account()).transact(commands, terms)).await,
-        false => terms.begin(&served, commands).await,
-    };
+    let transacted = send(commands, terms).await;
+    let transacted = transacted
+        .map_err(|why| earlier_try.filter(|_| why == claims::unanswered()).unwrap_or(why));
     response(transacted.map_err(translate)?, &order)
 }
 

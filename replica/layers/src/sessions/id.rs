@@ -3,7 +3,7 @@
 use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use stratum_host::{Host, WallTime};
-use stratum_stack::{Dataset, DatasetId, Failure, FailureKind};
+use stratum_stack::{Dataset, DatasetId, Failure, FailureKind, Feature, Format};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::FOREIGN;
@@ -13,6 +13,8 @@ use super::signature::{self, Signature};
 const SIGNED_BYTES_MAX: usize = 240;
 /// A name and a dataset's ID.
 const UNBOUND_BYTES: usize = 20;
+/// The last field of a session that [is claimed](SessionId::is_claimed).
+const CLAIMED: u8 = 9;
 
 /// Issuing one writes nothing, and it is good on every shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -21,6 +23,7 @@ pub struct SessionId {
     newest_dataset: DatasetId,
     /// Of the one client that may use it, if it is [bound](Self::bound_to).
     client: Option<Fingerprint>,
+    is_claimed: bool,
     signature: Signature,
 }
 
@@ -64,12 +67,29 @@ impl SessionId {
         let owner = Owner::of(digest_of(client));
         let random = host.random() / Owner::COUNT * Owner::COUNT + u64::from(owner.0);
         let name = Name { issued: host.logical_time(), random };
-        Self { name, newest_dataset, client: None, signature: Signature::default() }.signed(secret)
+        Self {
+            name,
+            newest_dataset,
+            client: None,
+            is_claimed: false,
+            signature: Signature::default(),
+        }
+        .signed(secret)
     }
 
     /// Makes it [parse](Self::parse) only for this client. That is for names in certificates.
     pub fn bound_to(self, client: &str, secret: &[u8]) -> Self {
         Self { client: Some(fingerprint_of(client)), ..self }.signed(secret)
+    }
+
+    /// For a session that is issued while the cluster has `format`.
+    pub fn issued_in(self, format: Format, secret: &[u8]) -> Self {
+        Self { is_claimed: format.has(Feature::RequestIdsAreClaimed), ..self }.signed(secret)
+    }
+
+    /// Whether it is too young for any request of its caller's own to have gone without a claim.
+    pub fn is_claimed(&self) -> bool {
+        self.is_claimed
     }
 
     /// Where new sessions are [bound](Self::bound_to), refuse any other. One name in 1,024 would pass
@@ -89,7 +109,8 @@ impl SessionId {
 
     fn fields(&self) -> Vec<u8> {
         let client = self.client.as_slice().as_flattened();
-        [&self.name.to_bytes()[..], &self.newest_dataset.0.to_be_bytes(), client].concat()
+        let claimed: &[u8] = if self.is_claimed { &[CLAIMED] } else { &[] };
+        [&self.name.to_bytes()[..], &self.newest_dataset.0.to_be_bytes(), client, claimed].concat()
     }
 
     /// Refuses a session that may have written to an earlier dataset of the same name. The answers
@@ -130,7 +151,7 @@ impl SessionId {
             return Err(FailureKind::Invalid.because(why));
         };
         let (short, more) = signed.split_at(signed.len().min(UNBOUND_BYTES));
-        let ((&[name], &[a, b, c, d]), (client @ ([] | [_]), [])) =
+        let ((&[name], &[a, b, c, d]), (client @ ([] | [_]), claimed @ ([] | [CLAIMED]))) =
             (short.as_chunks(), more.as_chunks())
         else {
             let why = "a newer build issued that session; call another node, or upgrade this one";
@@ -141,7 +162,13 @@ impl SessionId {
             return Err(FailureKind::Expired.because(FOREIGN));
         }
         let newest_dataset = DatasetId(u32::from_be_bytes([a, b, c, d]));
-        Ok(Self { name: Name::from_bytes(name), newest_dataset, client, signature })
+        Ok(Self {
+            name: Name::from_bytes(name),
+            newest_dataset,
+            client,
+            is_claimed: !claimed.is_empty(),
+            signature,
+        })
     }
 }
 

@@ -26,7 +26,7 @@ const PAUSE_MIN: Duration = Duration::from_millis(4);
 const PAUSE_MAX: Duration = Duration::from_millis(100);
 
 /// What goes with a transaction's parts.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Terms {
     pub attachments: Attachments,
     /// For the other parts in the first's table.

@@ -1,8 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """A transaction is applied while the upgrade from 0.8.0 (named by OLD) is held, and sent again under its ID afterwards, with its parts in another order.
 
-All nodes run this release at both tries. It must take effect once (R5, T18, T31; transactions.md: "the parts may be in another order").
-The cause: before format 9 nothing is claimed, so the retry's claim is the first and keeps the retry's order. No other part's shard is asked for an answer.
+It must take effect once, and a retry in the first order must still get its answer. New requests of that session must work, in any order.
 CONTROL=1 makes the first try after `finalize`.
 """
 import os
@@ -41,5 +40,7 @@ session, numbers = cluster.ok("POST", "/v1/sessions")["session"], range(1, 11)
 need(all(send(it, 1) == 200 for it in numbers), "a first try failed")
 finalize()
 say("the retries are told", [send(it, -1) for it in numbers])
-twice = [it for it in numbers if cluster.ok("GET", f"/v1/tables/t/rows/p{it}-0/s")["columns"]["n"] != 1]
-verdict([twice and f"{len(twice)} of {len(numbers)} transactions took effect twice"], "each took effect once")
+later = range(11, 21)
+refused = [it for it in numbers if send(it, 1) != 200] + [it for it in later for step in (1, -1) if send(it, step) != 200]
+twice = [it for it in [*numbers, *later] if cluster.ok("GET", f"/v1/tables/t/rows/p{it}-0/s")["columns"]["n"] != 1]
+verdict([twice and f"the transactions {twice} took effect twice", refused and f"{refused} got no answer"], "each took effect once")

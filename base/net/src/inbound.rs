@@ -25,6 +25,7 @@ type Handle = dyn Fn(NodeId, Option<CallId>, &[u8]) -> Result<(), Malformed> + S
 struct Listening {
     handle: Arc<Handle>,
     reaches_blank_nodes: bool,
+    is_for_clients: bool,
 }
 
 #[derive(Clone, Default)]
@@ -42,14 +43,21 @@ impl Handlers {
     pub fn add<M: Message>(&self, topic: u32, handle: Arc<Handle>) -> Handler {
         let (route, reaches_blank_nodes) = (Route::of::<M>(topic), M::REACHES_BLANK_NODES);
         let handler = Handler { handlers: self.clone(), route, handle: Arc::downgrade(&handle) };
-        let _replaced = self.0.write().insert(route, Listening { handle, reaches_blank_nodes });
+        let listening =
+            Listening { handle, reaches_blank_nodes, is_for_clients: M::IS_FOR_CLIENTS };
+        let _replaced = self.0.write().insert(route, listening);
         handler
     }
 
-    fn find(&self, route: Route, is_outsider: bool) -> Option<Arc<Handle>> {
+    fn find(
+        &self,
+        route: Route,
+        is_outsider: bool,
+        turns_away: impl Fn() -> bool,
+    ) -> Option<Arc<Handle>> {
         let handlers = self.0.read();
         let found = handlers.get(&route).filter(|it| it.reaches_blank_nodes || !is_outsider);
-        found.map(|it| it.handle.clone())
+        found.filter(|it| !(it.is_for_clients && turns_away())).map(|it| it.handle.clone())
     }
 }
 
@@ -170,20 +178,21 @@ impl Peers {
     ) -> Result<(), Malformed> {
         let (envelope, body) = wire::decode_message_prefix(&frame)?;
         let is_outsider = origin.cluster.is_some() && origin.cluster != self.owner().cluster();
+        let turns_away = || self.distrust().turns_away(from);
         match envelope {
             Envelope::Joined(joined) => origin.cluster = Some(joined),
             Envelope::Adopted => origin.history = wire::decode_message(body)?,
             Envelope::Ping => self.hear_ping(&self.link(from)),
             Envelope::Pong => self.hear_pong(&self.link(from), wire::decode_message(body)?),
             Envelope::Message(route) => {
-                if let Some(handle) = self.handlers().find(route, is_outsider) {
+                if let Some(handle) = self.handlers().find(route, is_outsider, turns_away) {
                     handle(from, None, body)?;
                 }
             }
             Envelope::Request(route, id) => {
                 let link = self.link(from);
                 link.callee.lock()[strand.index()].last_heard = Some(id);
-                match self.handlers().find(route, is_outsider) {
+                match self.handlers().find(route, is_outsider, turns_away) {
                     Some(handle) => handle(from, Some(id), body)?,
                     None => {
                         self.note_use(&link);

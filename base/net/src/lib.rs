@@ -6,6 +6,7 @@
 
 mod calls;
 mod dial;
+mod distrust;
 mod duplicate_id;
 mod flush;
 mod frame;
@@ -28,6 +29,7 @@ mod tunnel;
 mod wall_clock;
 
 pub use calls::{CallError, Responder};
+pub use distrust::Distrust;
 pub use handshake::Identity;
 pub use health::Health;
 pub use inbound::Handler;

@@ -33,6 +33,8 @@ pub trait Message: Wire {
     const IS_STREAMED: bool = false;
     /// It answers one message of its receiver's, and so proves the link as the reply to a call does.
     const IS_REPLY: bool = false;
+    /// It may do a client's work, whose rights only its sender has checked. See [`Distrust`](crate::Distrust).
+    const IS_FOR_CLIENTS: bool = false;
     /// Whether a node that has joined no cluster takes this from one that has. Its handler must
     /// then keep nothing, or have the node join the sender's cluster first.
     const REACHES_BLANK_NODES: bool = false;

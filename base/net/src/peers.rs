@@ -21,7 +21,9 @@ use crate::pace::Pace;
 use crate::reply_room::ReplyCharge;
 use crate::strand::Strand;
 use crate::tunnel::Tunnels;
-use crate::{Affiliation, CallError, Handler, Identity, Lane, Message, Request, Responder};
+use crate::{
+    Affiliation, CallError, Distrust, Handler, Identity, Lane, Message, Request, Responder,
+};
 
 const RECENT_CALLERS_MAX: usize = 4;
 const FEW_NODES_MAX: usize = 64;
@@ -47,6 +49,7 @@ struct Shared {
     active_links: Mutex<BTreeMap<NodeId, Arc<Link>>>,
     handlers: Handlers,
     tunnels: Tunnels,
+    distrust: Distrust,
     calls: Calls,
     pace: Mutex<Pace>,
     introductions: Introductions,
@@ -89,6 +92,7 @@ impl Peers {
             active_links: Mutex::default(),
             handlers: Handlers::default(),
             tunnels: Tunnels::default(),
+            distrust: Distrust::default(),
             pace: Mutex::default(),
             introductions: Introductions::default(),
             shares_suspicions: AtomicBool::new(false),
@@ -216,6 +220,10 @@ impl Peers {
         callers.retain(|&other| other != node);
         callers.insert(0, node);
         callers.truncate(RECENT_CALLERS_MAX);
+    }
+
+    pub fn distrust(&self) -> &Distrust {
+        &self.shared.distrust
     }
 
     pub(crate) fn affiliation(&self) -> &Affiliation {

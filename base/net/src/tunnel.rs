@@ -13,6 +13,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::dial::dial;
+use crate::distrust::WhileTrusted;
 use crate::frame::{self, Reader, Route};
 use crate::handshake::HANDSHAKE_TIME_MAX;
 use crate::strand::Strand;
@@ -87,7 +88,7 @@ impl Peers {
         let frame = self.host().timeout(HANDSHAKE_TIME_MAX, reading).await.ok()?.ok()?;
         let (route, opening) = wire::decode_message_prefix::<Route>(&frame).ok()?;
         let handle = self.tunnels().handlers.lock().get(&route)?.upgrade()?;
-        handle(from, opening, stream, ration);
-        Some(())
+        let stream = Box::new(WhileTrusted { peers: self.clone(), from, stream });
+        (!self.distrust().turns_away(from)).then(|| handle(from, opening, stream, ration))
     }
 }

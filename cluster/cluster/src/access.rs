@@ -19,7 +19,7 @@ use crate::{AdminError, Member, MemberState, Node};
 pub(crate) const GRANTS: &str = "access/";
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// How long a node is given to hear of a change, and to say whether it has.
-const HEARING_WAIT: Duration = Duration::from_secs(3);
+pub(crate) const HEARING_WAIT: Duration = Duration::from_secs(3);
 pub(crate) const CONFIRM_WAIT: Duration = Duration::from_secs(4);
 
 /// Those that a gate goes by.
@@ -109,12 +109,17 @@ impl Node {
     /// The gate is filled only once it is needed: by a client with a certificate, a peer, or a program that serves ports.
     pub(crate) async fn follow_grants(&self) {
         let (known, noted) = (watch::Sender::new(Registers::new()), watch::Sender::default());
-        let _serving = (self.serve_confirmations(&noted), self.serve_reach_checks());
+        let _serving = (
+            self.serve_confirmations(&noted),
+            self.serve_reach_checks(),
+            self.serve_vetting(&known),
+        );
         self.gate().until_needed().await;
         futures::join!(
             self.fill_gate(&known),
             self.keep_noting_grants(known.subscribe(), &noted),
-            self.suspend_gate_if_drained_and_deaf()
+            self.suspend_gate_if_drained_and_deaf(),
+            self.keep_vetting(&known)
         );
     }
 

@@ -1,10 +1,11 @@
 //! Keeps a drained node from serving a right that was taken away.
 //!
 //! Such a node may be switched off, so a change counts as confirmed without it. But it may also still run, and
-//! pass its clients' calls to the shards that it reaches. Two rules cover that:
+//! pass its clients' calls to the shards that it reaches. Three rules cover that:
 //!
 //! - It is excused only if no other node reaches it. That holds even if it has not heard that it is drained.
 //! - Once it has heard, it serves named clients only while it hears the MetaStore, in case some links return.
+//! - Other nodes [take its clients' calls](crate::vetting) only if it has their grants.
 
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ use crate::admin::{AreYouThere, PRESENCE_WAIT};
 use crate::{MemberState, Node};
 
 /// One that runs has usually answered by then, and no other node need be asked.
-const ANSWER_GRACE: Duration = Duration::from_millis(300);
+pub(crate) const ANSWER_GRACE: Duration = Duration::from_millis(300);
 /// Long enough for the MetaStore to elect a leader.
 const RIGHTS_KEPT_FOR: Duration = Duration::from_secs(5);
 const RENEWAL_PAUSE: Duration = Duration::from_secs(1);

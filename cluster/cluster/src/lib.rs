@@ -45,6 +45,7 @@ mod stalls;
 mod stamps;
 mod usage;
 mod users;
+mod vetting;
 
 pub use admin::{
     AdminError, Admission, Applicant, Founding, LevelFigures, Member, MemberState, NodeStatus,

@@ -59,3 +59,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [The audit log was neither whole nor true](audit-log-was-neither-whole-nor-true.md)
 - [A client that logged in by password went around a layer's policy](login-went-around-a-layer.md)
 - [The audit log said only `failed` of rights that were saved](audit-said-failed-of-saved-rights.md)
+- [Peers did a revoked client's work for a drained or removed node](peers-trusted-a-node-that-was-gone.md)

@@ -14,5 +14,5 @@ To excuse only removed nodes would be simpler. But every `etcdctl user delete` w
 ## Cost
 With a silent drained node on the map, a removal takes 0.3 to 2.3 s longer, and each node makes one call to it. A node that is being drained drops its named clients if the MetaStore is out of its reach for 5 s.
 
-## What is left
-A node that is cut off from all, is drained unknown to it, and later reaches a shard but not the MetaStore, serves by its old grants. It cannot be told from one that is gone, so the command's advice is to stop it.
+## What was left
+A node that was cut off from all, was drained unknown to it, and later reached a shard but not the MetaStore, served by its old grants. [Its peers now refuse it.](peers-trusted-a-node-that-was-gone.md)

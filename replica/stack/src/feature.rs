@@ -192,6 +192,8 @@ features! {
         LookUpPagesAreStamped,
         /// A shard that went back takes no command for a dataset until it has the map's settings or drop.
         LossesAwaitSettings,
+        /// A node takes clients' calls from a drained one only if that has confirmed its grants.
+        DrainedNodesAreVetted,
         /// A shard's state says when its replicas are next to be compared.
         AuditsAreScheduled,
         /// A replica reports the writes that it has proposed, and a shard's load is their sum.

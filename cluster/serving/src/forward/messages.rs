@@ -40,6 +40,7 @@ pub(super) const fn lane(is_large: bool) -> Lane {
 
 impl<const IS_LARGE: bool> Message for Batch<IS_LARGE> {
     const NAME: &'static str = if IS_LARGE { "serving.large_batch" } else { "serving.batch" };
+    const IS_FOR_CLIENTS: bool = true;
     const LANE: Lane = lane(IS_LARGE);
     const IS_ROUTINE: bool = true;
 }

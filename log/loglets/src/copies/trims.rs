@@ -35,6 +35,7 @@ struct ReadTrimmed {
 
 impl Message for ReadTrimmed {
     const NAME: &'static str = "copies.read_trimmed";
+    const IS_FOR_CLIENTS: bool = true;
     const LANE: Lane = Lane::Data;
 }
 

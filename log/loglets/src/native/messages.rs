@@ -30,7 +30,16 @@ macro_rules! message {
     };
 }
 
-message!(Forward, "native.forward", Data, replied with Forwarded);
+impl Message for Forward {
+    const NAME: &'static str = "native.forward";
+    const LANE: Lane = Lane::Data;
+    const IS_FOR_CLIENTS: bool = true;
+}
+
+impl Request for Forward {
+    type Reply = Forwarded;
+}
+
 message!(Store, "native.store", Data, streamed);
 message!(Relayed, "native.relayed", Data);
 message!(Ack, "native.ack", Control, streamed);

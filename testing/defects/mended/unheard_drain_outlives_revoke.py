@@ -1,16 +1,14 @@
 #!/usr/bin/env -S python3 -B
-"""A running node loses its links to the MetaStore's members, and keeps those to a table's shard. It looks dead, so it is drained and removed.
-Then a client's rights are removed.
+"""A node is cut off from all, and drained. `access remove` then succeeds. Later the node's links to a table's shard return, and not those to the MetaStore.
 
-`node remove` or `access remove` must fail, or the node must refuse the client (security.md).
-The cause: `node remove` does not ask whether other nodes reach it, `access remove` asks only members, and peers take what a removed node passes on.
-CONTROL=1 drains the node and does not remove it. It needs root, for the firewall.
+No write of the removed client may take effect. With CONTROL=1 it is drained before the cut. It needs root, for the firewall.
 """
 import os
 import time
 
 from lib import Cluster, need, say, succeed, verdict, wait_for
-from lib.log_faults import cut_off, private_network
+from lib.log_faults import cut_off, host_of, private_network
+from lib.script import sh
 
 WAIT = 20
 private_network()
@@ -22,12 +20,12 @@ cluster.must("shard", "move", "s2", *replicas)
 table = need(cluster.shard("s2")["tables"], "no table is on s2")[0]
 cluster.add_client("app", {"right": "write", "on": "table", "name": table})
 cluster.ok("PUT", f"/v1/tables/{table}/rows/p/s", {}, who="app", node=spare)
-cut_off(spare, members)
+if os.environ.get("CONTROL"):
+    cluster.must("node", "drain", spare)
+    time.sleep(1)
+
+cut_off(spare, members + replicas)
 say(cluster.must("node", "drain", spare))
-if not os.environ.get("CONTROL"):
-    removal = wait_for(lambda: cluster.cli("node", "remove", spare)[0] == 0, 20, pause=1)
-    if not removal:
-        succeed(f"{spare} cannot be removed while it runs")
 code, text = cluster.cli("access", "remove", "app")
 say(text)
 need("app" not in cluster.ok("GET", "/v1/access"), "the removal was not saved")
@@ -35,7 +33,10 @@ if code != 0:
     need(spare.id in text, "the removal failed for another reason")
     succeed(f"the command fails, and names {spare}")
 
+time.sleep(6)
+own, peers = host_of(spare), "{ " + ", ".join(map(host_of, replicas)) + " }"
+sh("nft", f"insert rule ip faults input ip saddr {own} ip daddr {peers} accept; insert rule ip faults input ip daddr {own} ip saddr {peers} accept")
 time.sleep(WAIT)
 wait_for(lambda: cluster.http("PUT", f"/v1/tables/{table}/rows/p/late", {}, who="app", node=spare)[0] == 200, 10, pause=1)
 verdict([cluster.http("GET", f"/v1/tables/{table}/rows/p/late")[0] == 200
-         and f"{WAIT} s after `access remove` succeeded, app made a new connection to {spare}, and its write took effect"], f"{spare} refuses app")
+         and f"over {WAIT} s after `access remove` succeeded, app made a new connection to {spare}, and its write took effect"], f"{spare} refuses app")

@@ -16,6 +16,7 @@ That also missed a run which had passed only the header.
 
 Now a lock is never renamed. A write that changes nothing tries the name before it is saved, and before any row is sent. That costs an import one commit.
 A client whose rights do not cover the name cannot go on with another's bookmark, even with `--restart`. An independent tester (a model) showed that in `restarted_import_keeps_forbidden_lock`.
-**It stays open**: such a client cannot fence the earlier run off, so a new name would bring the lost rows back.
+Such a client cannot fence the earlier run off, so a new name would bring the lost rows back. But a run that stops at a bad line has had every write answered, and leaves nothing to fence off.
+The bookmark now notes that, unless an earlier run ended in doubt, and `--restart` then takes a new lock. After any other end the client is still denied, as it must be, and is now told why.
 
-The tests are `renamed_import_lock_fences_nothing` and `import_keeps_forbidden_lock`.
+The tests are `renamed_import_lock_fences_nothing`, `import_keeps_forbidden_lock` and `restarted_import_keeps_forbidden_lock`.

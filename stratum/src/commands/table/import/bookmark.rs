@@ -24,6 +24,8 @@ pub struct Bookmark {
     place: Place,
     /// It has taken in the input up to the place.
     hasher: Xxh3Default,
+    /// A write of an earlier run may still be on its way.
+    follows_doubt: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -41,11 +43,14 @@ struct Place {
     rows: u64,
     /// Of those lines. What comes after them may change, as when a bad line is mended.
     digest: u64,
-    /// It is named before the first row is sent, and never changes.
+    /// It is named before the first row is sent, and stays for as long as a write may be on its way.
     lock: Option<String>,
     /// Counts the runs, and is the token for that lock.
     #[serde(default)]
     run: u64,
+    /// The last run has ended, and every write of every run was answered.
+    #[serde(default)]
+    is_settled: bool,
 }
 
 impl Bookmark {
@@ -67,8 +72,11 @@ impl Bookmark {
             _ => {}
         }
         bookmark.place.run += 1;
+        let is_settled = std::mem::take(&mut bookmark.place.is_settled);
+        bookmark.follows_doubt = bookmark.place.lock.is_some() && !is_settled;
         if restart {
-            let Place { lock, run, .. } = bookmark.place;
+            // This client may have no right to the old lock.
+            let (lock, run) = (bookmark.place.lock.filter(|_| !is_settled), bookmark.place.run);
             bookmark.place = Place { lock, run, ..Place::default() };
         }
         if bookmark.offset() == 0 {
@@ -149,6 +157,26 @@ impl Bookmark {
         place.lines += chunk.lines;
         place.rows += rows;
         self.save()
+    }
+
+    /// For a run that stops when all of its writes have been answered.
+    pub fn settle(&mut self) -> anyhow::Result<()> {
+        self.place.is_settled = !self.follows_doubt;
+        self.save()
+    }
+
+    /// What to tell someone whose write has failed for this reason.
+    pub fn advice_after(&self, failure: &anyhow::Error) -> String {
+        let is_denied = matches!(failure.downcast_ref(), Some(Error::Denied(_)));
+        let Some(lock) = self.place.lock.as_ref().filter(|_| is_denied && self.follows_doubt)
+        else {
+            return self.advice();
+        };
+        format!(
+            "{}. An earlier run's writes may still be on their way, and only a client that may use the lock \
+             {lock:?} can fence them off. If this one may not, delete the bookmark once all nodes are healthy",
+            self.advice()
+        )
     }
 
     /// What to tell someone whose import stops here.

@@ -112,7 +112,8 @@ impl Import {
             false => Some(self.keys_before(bookmark.lines(), format.clone()).await?),
         };
         let note = format.note_on_lines();
-        let stop_at = |Malformed { line, why, .. }, bookmark: &Bookmark| {
+        let stop_at = |Malformed { line, why, .. }, bookmark: &mut Bookmark| {
+            let _otherwise_the_lock_stays = bookmark.settle();
             anyhow!("line {line}: {why}. {}{note}", bookmark.advice())
         };
         let mut chunks = read_ahead(input, format, bookmark.lines() + 1, self.if_absent);
@@ -123,7 +124,7 @@ impl Import {
                 writes.iter_mut().for_each(Write::keep_only_times_to_live);
             }
             let added = seen.as_mut().map_or(Ok(()), |seen| seen.add(&rows));
-            added.map_err(|repeat| stop_at(repeat, &bookmark))?;
+            added.map_err(|repeat| stop_at(repeat, &mut bookmark))?;
             let lanes = match writes.first() {
                 Some(first) => bookmark.fence(&destination.lanes, first).await?,
                 None => destination.lanes.clone(),
@@ -131,12 +132,15 @@ impl Import {
             let written = write_in_lanes(&lanes, writes, global_indexes.len(), &added_rows).await;
             let described = destination.lanes[0].describe().await;
             destination.check_is(&described)?;
-            written.and_then(|()| Ok(described?)).with_context(|| bookmark.advice())?;
+            if let Err(why) = written.and_then(|()| Ok(described?)) {
+                let advice = bookmark.advice_after(&why);
+                return Err(why.context(advice));
+            }
             bookmark.pass(&chunk, rows.len() as u64)?;
             bar.set_position(bookmark.offset());
             bar.set_message(format!("{} rows", bookmark.rows()));
             if let Some(malformed) = malformed {
-                return Err(stop_at(malformed, &bookmark));
+                return Err(stop_at(malformed, &mut bookmark));
             }
         }
         bar.finish_and_clear();

@@ -1,8 +1,8 @@
 #!/usr/bin/env -S python3 -B
 """A job imports each region's rows from the same file name, as a client that may write only that region's prefix. The import of eu- stops at a
-bad line. The job goes on to us-, with --restart. That client may write every row of its file, but is denied, at each try.
+bad line. The job goes on to us-, with --restart. That client may write every row of its file, and so must succeed.
 
-docs/table-import.md: --restart starts over. But the bookmark now keeps the lock `eu-0/import-…` for ever. With CONTROL=1 the bookmark is deleted.
+With CONTROL=1 the bookmark is deleted.
 """
 import os
 from pathlib import Path

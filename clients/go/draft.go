@@ -105,10 +105,28 @@ func (d *Draft) commit() (isStale bool, err error) {
 		if unmet.Mutation -= len(d.checks.steps); unmet.Mutation < 0 {
 			return true, nil
 		}
+		if own := d.writes.steps[unmet.Mutation]; unmet.Row != nil && own.onlyChecksAbsence() && slices.ContainsFunc(d.checks.steps, step.onlyChecksAbsence) {
+			return d.failIfPresent(own, unmet)
+		}
 	}
 	// The writes may have been made from a row that had changed by then.
 	isStale, err = d.hasChanged()
 	return isStale, cmp.Or(err, failure)
+}
+
+// failIfPresent reads the row of the body's own check of absence, at an instant at which all reads hold. A node takes
+// that check for one of a read, and may name either if both fail.
+func (d *Draft) failIfPresent(own step, unmet *ConditionError) (isStale bool, err error) {
+	committed, err := d.client.Transact(d.ctx, d.checks.Get(own.table, own.partition, own.mutation.sort))
+	if err != nil {
+		return errors.Is(err, ErrConditionFailed) || errors.Is(err, ErrNoSuchTable), err
+	}
+	unmet.Row = committed.Found[0]
+	return unmet.Row == nil, unmet
+}
+
+func (s step) onlyChecksAbsence() bool {
+	return s.mutation.change == checkOnly && s.mutation.ifVersion != nil && *s.mutation.ifVersion == 0
 }
 
 // isTorn says whether the body saw several instants. One get is from one by itself.

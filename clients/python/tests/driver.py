@@ -21,6 +21,8 @@ def take_steps(target: stratum.Transaction | stratum.Draft, steps: str, sort: st
                 row.columns["n"] = 99
         elif name == "add":
             target.write(table, argument, stratum.Add(sort, "n"))
+        elif name == "absent":
+            target.write(table, argument, stratum.Check(sort, if_version=0))
         elif name == "put":
             columns = {"n": 1}
             put = stratum.Put(sort, columns)

@@ -65,9 +65,17 @@ impl Draft {
         if writes.count() == 0 {
             return self.saw_one_instant().await;
         }
-        let failure = match self.client.transact(self.checks.clone().followed_by(writes)).await {
+        let whole = self.checks.clone().followed_by(writes.clone());
+        let failure = match self.client.transact(whole).await {
             Ok(_) => return Ok(true),
             Err(Error::ConditionFailed(unmet)) => match unmet.mutation.checked_sub(count) {
+                Some(mutation)
+                    if unmet.row.is_some()
+                        && self.read.values().any(Option::is_none)
+                        && let Some((table, key)) = writes.checked_for_absence(mutation) =>
+                {
+                    return self.fail_if_present(mutation, &table, key).await;
+                }
                 Some(mutation) => Error::ConditionFailed(Box::new(Unmet { mutation, ..*unmet })),
                 None => return Ok(false),
             },
@@ -80,6 +88,23 @@ impl Draft {
         };
         // The writes may have been made from a row that had changed by then.
         if self.still_holds().await? { Err(failure) } else { Ok(false) }
+    }
+
+    /// A node takes the body's own check of absence for that of a read, and may name either if both fail. So this
+    /// reads that row at an instant at which all reads hold.
+    async fn fail_if_present(
+        self,
+        mutation: usize,
+        table: &Table,
+        key: Key,
+    ) -> Result<bool, Error> {
+        match self.client.transact(self.checks.get(table, key)).await.map(|mut it| it.found.pop()) {
+            Ok(Some(row @ Some(_))) => {
+                Err(Error::ConditionFailed(Box::new(Unmet { mutation, row })))
+            }
+            Ok(_) | Err(Error::ConditionFailed(_) | Error::NoSuchTable(_)) => Ok(false),
+            Err(why) => Err(why),
+        }
     }
 
     /// One get is so by itself.

@@ -90,6 +90,14 @@ impl Transaction {
         self.steps.len()
     }
 
+    /// The row of the mutation with this number, if that only checks that it is absent.
+    pub(crate) fn checked_for_absence(&self, mutation: usize) -> Option<(Table, Key)> {
+        let (table, Step::Write(_, it)) = self.steps.get(mutation)? else { return None };
+        let pb::Key { partition, sort } = it.key.clone()?;
+        (it.change.is_none() && it.if_version == Some(0))
+            .then(|| (table.clone(), Key { partition, sort }))
+    }
+
     /// Adds the other's mutations after these.
     pub(crate) fn followed_by(mut self, other: Self) -> Self {
         self.steps.extend(other.steps);

@@ -13,11 +13,14 @@ But a function can send the same check, and the library passes that failure on. 
 The shortcut, `Database::is_stale`, is deleted, and every rejection of a later part is confirmed.
 So a conflict in a later part costs up to two more commits, if another part checks for absence. That was not timed.
 
-## What is left
-The bug is rarer, and still open. Its script passed once with 404 transactions, and then failed with 1 of 931.
+## The rest
+The bug was then rarer. Its script passed once with 404 transactions, and then failed with 1 of 931.
 
-The likely cause, from reading: the function's own check of absence is a premise too. If the parts were reordered, so that it comes first, the library's check is rejected, the confirmation finds the function's check rejected as well, and that is the answer.
-The coordinator cannot choose rightly between two failed checks that look alike. The request must say which checks are reads, and only those must be premises. That changes the protocol and all four clients.
+The function's own check of absence is a premise too. If the library's check is rejected, and the confirmation finds the function's rejected as well, that is the answer.
+The coordinator cannot choose rightly between two failed checks that look alike. I first thought that the request must say which are reads. That would change the protocol, and a job that nodes of 0.8.0 decode.
 
-## Test
-`transaction_fails_own_check_on_state_that_never_was`, among the open bugs.
+But only one answer can be wrong: a bare check of absence that has met a row. So the client confirms that itself. Its second check of the reads now also gets that row, and the failure counts only if the row is there at that instant.
+That was [rejected for failures in general](transaction-failed-on-stale-reads.md#rows-that-are-absent), since a busy row never keeps its version. Here it need only exist. It costs no further call. Clients of 0.8.0 keep the bug.
+
+## Tests
+`transaction_fails_own_check_on_state_that_never_was`, and a story in `transactions.txt` for all four clients.

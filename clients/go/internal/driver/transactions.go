@@ -19,6 +19,8 @@ func (o order) takeSteps(client *stratum.Client, write func(*stratum.Table, stri
 		switch name, argument, _ := strings.Cut(step, ":"); name {
 		case "add":
 			write(table, argument, stratum.Add(o.sort, "n", 1))
+		case "absent":
+			write(table, argument, stratum.Check(o.sort, 0))
 		case "put":
 			columns := stratum.Columns{"n": 1}
 			put := stratum.Put(o.sort, columns)

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from dataclasses import replace
 from typing import TypeVar
 
+from . import table_pb2 as pb
 from ._errors import ConditionFailed, Error, NoSuchTable, OutcomeUnknown, Unavailable
 from ._mutations import Check, Mutation
 from ._nodes import Nodes
@@ -60,9 +61,17 @@ class Draft:
         try:
             whole._run(self._nodes)
         except ConditionFailed as failure:
-            if failure.mutation < count or not self._still_holds():
+            if failure.mutation < count:
                 return False
-            raise ConditionFailed(failure.mutation - count, failure.row) from None
+            row = failure.row
+            table, partition, step = whole._steps[failure.mutation]
+            if row and None in self._read.values() and isinstance(step, pb.Mutation) and _only_checks_absence(step):
+                # A node takes the body's own check of absence for that of a read, and may name either if both fail.
+                if not (row := self._get_if_all_holds(table, partition, step.key.sort)):
+                    return False
+            elif not self._still_holds():
+                return False
+            raise ConditionFailed(failure.mutation - count, row) from None
         except (OutcomeUnknown, Unavailable):
             raise
         except Error:
@@ -82,6 +91,18 @@ class Draft:
         except (ConditionFailed, NoSuchTable):
             return False
         return True
+
+    def _get_if_all_holds(self, table: Table, partition: bytes, sort: bytes) -> Row | None:
+        whole = Transaction()
+        whole._steps = list(self._checks._steps)
+        try:
+            return whole.get(table, partition, sort)._run(self._nodes).found[0]
+        except (ConditionFailed, NoSuchTable):
+            return None
+
+
+def _only_checks_absence(mutation: pb.Mutation) -> bool:
+    return not mutation.HasField("change") and mutation.HasField("if_version") and mutation.if_version == 0
 
 
 def run(body: Callable[[Draft], Result], nodes: Nodes, timeout: float) -> Result:

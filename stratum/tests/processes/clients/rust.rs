@@ -95,6 +95,7 @@ fn mutation(name: &str, sort: &str) -> Option<Mutation> {
     match name {
         "add" => Some(Mutation::add(sort, "n", 1)),
         "put" => Some(Mutation::put(sort, [("n", 1)])),
+        "absent" => Some(Mutation::check(sort, 0)),
         _ => None,
     }
 }

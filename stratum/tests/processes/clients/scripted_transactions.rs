@@ -5,6 +5,7 @@
 //! | step | what it does |
 //! | --- | --- |
 //! | `get:P`, `add:P`, `put:P` | reads, adds 1 to, or sets to 1 the sum in partition `P` |
+//! | `absent:P` | checks that partition `P` has no row |
 //! | `fence:TOKEN` | fences the later steps. With 0 it stops that |
 //! | `other` | has the later steps use the table of a client of another node |
 //! | `once` | gives `transact` the request number 7, in a session of the caller's own |
@@ -114,11 +115,19 @@ fn respond(request: &Request, reply: &str) -> Response {
         ("row", _) => return Response::Get(pb::GetResponse { row: Some(row(number(1))) }),
         ("applied", Request::Transact(it)) => {
             (response.applied, response.results) = (true, it.parts.iter().map(result).collect());
+            if words.get(1) == Some(&"none") {
+                response
+                    .results
+                    .iter_mut()
+                    .flat_map(|it| &mut it.gets)
+                    .for_each(|it| it.row = None);
+            }
         }
         ("reorder", _) => response.reorder = Some(number(1)),
         ("unmet", _) => {
             response.failed_part = number(1);
-            response.unmet = Some(pb::Unmet { mutation: number(2), row: None });
+            response.unmet =
+                Some(pb::Unmet { mutation: number(2), row: words.get(3).map(|_| row(9)) });
         }
         ("duplicate", _) => {
             return Response::Failure(Code::Invalid.because(pb::Failure::DUPLICATE));

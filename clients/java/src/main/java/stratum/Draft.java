@@ -93,8 +93,9 @@ public final class Draft {
       client.transact(checks.followedBy(writes));
       return true;
     } catch (ConditionFailedException failed) {
-      if (failed.mutation() >= checks.mutationCount() && areChecksMet()) {
-        throw failed.renumbered(failed.mutation() - checks.mutationCount());
+      int own = failed.mutation() - checks.mutationCount();
+      if (own >= 0 && isConfirmed(own, failed)) {
+        throw failed.renumbered(own);
       }
       return false;
     } catch (StratumException failed) {
@@ -106,18 +107,36 @@ public final class Draft {
     }
   }
 
+  /**
+   * A node takes the body's own check of absence for that of a read, and may name either if both
+   * fail. So that row must be seen again, at an instant at which all reads hold.
+   */
+  private boolean isConfirmed(int own, ConditionFailedException failed) {
+    if (failed.row().isEmpty()
+        || !read.containsValue(Optional.empty())
+        || !writes.onlyChecksAbsence(own)) {
+      return areChecksMet();
+    }
+    return ifChecksAreMet(checks.getRowOf(writes, own))
+        .flatMap(committed -> committed.found().get(0))
+        .isPresent();
+  }
+
   /** One get is so by itself. */
   private boolean isFromOneInstant() {
     return checks.mutationCount() + failedGets < 2 || areChecksMet();
   }
 
   private boolean areChecksMet() {
+    return ifChecksAreMet(checks).isPresent();
+  }
+
+  private Optional<Transaction.Committed> ifChecksAreMet(Transaction transaction) {
     try {
-      client.transact(checks);
-      return true;
+      return Optional.of(client.transact(transaction));
     } catch (StratumException failed) {
       if (failed.kind() == Kind.CONDITION_FAILED || failed.kind() == Kind.NO_SUCH_TABLE) {
-        return false;
+        return Optional.empty();
       }
       throw failed;
     }

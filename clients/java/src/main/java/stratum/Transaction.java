@@ -96,6 +96,20 @@ public final class Transaction {
     return writes.size();
   }
 
+  /** Adds a get of the row of the other's mutation with this number. */
+  Transaction getRowOf(Transaction other, int mutation) {
+    Write write = other.writes.get(mutation);
+    ByteString sort = write.mutation.message.getKey().getSort();
+    return get(write.table, new Key(write.mutation.partition(), sort));
+  }
+
+  boolean onlyChecksAbsence(int mutation) {
+    stratum.table.v1.Mutation message = writes.get(mutation).mutation.message;
+    return message.getChangeCase() == stratum.table.v1.Mutation.ChangeCase.CHANGE_NOT_SET
+        && message.hasIfVersion()
+        && message.getIfVersion() == 0;
+  }
+
   Transaction followedBy(Transaction later) {
     Transaction both = new Transaction();
     writes.forEach(it -> both.write(it.table, it.mutation));

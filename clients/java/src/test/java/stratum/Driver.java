@@ -97,6 +97,7 @@ final class Driver {
       switch (step.split(":")[0]) {
         case "get" -> get.accept(table, key);
         case "add" -> write.accept(table, Mutation.add(key, "n", 1));
+        case "absent" -> write.accept(table, Mutation.check(key).ifVersion(0));
         case "put" -> {
           Map<String, Long> columns = new HashMap<>(Map.of("n", 1L));
           Mutation put = Mutation.put(key, columns);

@@ -3,7 +3,6 @@
 
 One client makes and deletes a claim and its host together, so at every instant both exist or neither does. Another's function gets the claim,
 and if there is none writes a note, with a `Check` that the host is absent. No `ConditionFailed` may come.
-It fails only in some runs. The likely cause: once the parts are reordered and both checks fail, the coordinator names the function's own.
 With CONTROL=1 the condition is on a `Delete`. It takes the Python client: see lib/serving_clients.py.
 """
 import os

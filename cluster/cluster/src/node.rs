@@ -318,6 +318,11 @@ impl Node {
         self.0.map.read()
     }
 
+    /// Whether a restore founded its cluster, as far as it has heard.
+    pub fn is_cluster_restored(&self) -> bool {
+        self.map().restore.is_some()
+    }
+
     /// The cluster's, as far as this node has heard. It only rises.
     pub(crate) fn format(&self) -> Format {
         (*self.0.format.lock()).max(Format::OLDEST_LOGGED)

@@ -52,3 +52,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [An import went on past a restore that had taken rows back](import-resumed-past-a-restore.md)
 - [Five small untruths of clients and commands](small-untruths.md)
 - [A transaction forgot the fence of a row that it had read before](transaction-forgot-a-fence.md)
+- [A retry in another order took effect twice across the upgrade](retry-in-another-order-across-the-upgrade.md)
+- [A client took a new cluster at its seed's address for a restore](seed-led-into-a-new-cluster.md)

@@ -14,7 +14,6 @@ use stratum_namespace::Namespace;
 use stratum_stack::{Database, Stack};
 use stratum_table::Table;
 use stratum_table::frontend::Services;
-use stratum_types::DataOwner;
 use tonic::service::Routes;
 
 use super::bare_logs::BareLogs;
@@ -70,7 +69,7 @@ async fn serve_grpc(
 ) -> std::io::Result<()> {
     let listener = listen(node, config, Port::Table).await?;
     let routes = routes.add_service(stratum_log_service::frontend::service(BareLogs(node.clone())));
-    let checking = from_fn_with_state(node.peers().owner().clone(), check_cluster);
+    let checking = from_fn_with_state(node.clone(), check_cluster);
     let routes = Routes::from(routes.into_axum_router().layer(checking));
     host.run_as_group(stratum_frontend::serve_grpc(host.clone(), listener, routes)).await;
     Ok(())
@@ -78,10 +77,12 @@ async fn serve_grpc(
 
 /// Refuses a call that is for another cluster, and names this one in every answer. A node that has joined none refuses
 /// too, since a stream may last until it has joined another.
-async fn check_cluster(State(owner): State<DataOwner>, request: Request, next: Next) -> Response {
-    let own = owner.cluster().map(|it| it.to_string()).unwrap_or_default();
+async fn check_cluster(State(node): State<Node>, request: Request, next: Next) -> Response {
+    let own = node.peers().owner().cluster().map(|it| it.to_string()).unwrap_or_default();
     if request.headers().get(ClusterName::HEADER).is_some_and(|named| *named != own) {
-        return ClusterName::refusal(&own).into_http();
+        // Clients may follow a cluster that names itself, and only a restored one can be their own.
+        return ClusterName::refusal(if node.is_cluster_restored() { &own } else { "" })
+            .into_http();
     }
     let mut response = next.run(request).await;
     response.headers_mut().insert(ClusterName::HEADER, own.try_into().expect("it is in hex"));

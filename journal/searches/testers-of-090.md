@@ -7,9 +7,9 @@ Each find repeated, and passed without its trigger. The open ones are in [the kn
 | --- | --- | --- |
 | 0.8.0: [a record of calls under overlapping faults](../runs/overlapping-faults-at-06c95cc3.md) | 1 | none |
 | 0.8.0: clients, and databases and layers of one's own | 7 | none, but a layer must call `review` |
-| 0.8.0: S3, large stores, imports and many shards | 8 | `archive_outage_refuses_writes`, `import_hangs_on_full_tmpdir` |
+| 0.8.0: S3, large stores, imports and many shards | 8 | `import_hangs_on_full_tmpdir` |
 | the fixes of backups, recoveries and upgrades | 5 | none |
-| the fixes of clients, rights and audits | 8 | `transaction_fails_own_check_on_state_that_never_was`, `retry_in_another_order_applies_twice_across_upgrade`, `verify_is_ok_though_disk_was_not_read`, `unheard_drain_outlives_revoke`, `removed_node_outlives_revoke` |
+| the fixes of clients, rights and audits | 8 | none |
 | the gateways' stream, catching up and zones | 3 | `zk_one_watcher_stalls_gateways_calls`, `two_floods_expire_gateways_leases`, `far_gateway_drops_short_sessions_at_a_move` |
 
 ## What held

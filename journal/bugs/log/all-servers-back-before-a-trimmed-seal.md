@@ -17,5 +17,12 @@ A whole cluster that is put back waits for `recover`, which then loses nothing, 
 ## What is left
 Nothing shows the loss if the disks go back to within the live segment and above the trim point. This check also needs the machines to have noticed that their disks went back, which a reboot hides. Both are beyond the covered faults.
 
-## Test
-`all_servers_go_back_before_trimmed_seal`.
+No check can find the first case, while appends do not pass through the MetaStore:
+- *Run A.* A log has three entries. Its five servers lose power, and start again. It must go on at position 3.
+- *Run B.* Their machines are copied at that instant. The log takes five more entries, the servers stop, and the copies start.
+
+Every disk has the same bytes in both, and so has the MetaStore. To note the tail there every few seconds would show a loss that is older than that, and never the last seconds'. It would take a write of the MetaStore for each log at that rate, and was not built.
+A client that has seen the lost positions could tell, but need not be there.
+
+## Tests
+`all_servers_go_back_before_trimmed_seal`. `all_servers_go_back_within_live_segment` is expected to fail.

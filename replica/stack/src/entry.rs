@@ -87,16 +87,8 @@ impl<'a> Entry<'a> {
     /// Like [`apply`](Self::apply), and shows `check` what each command has written, once its
     /// database has accepted it. If `check` fails, the command's writes, events and requests are taken
     /// back, and that is its outcome. Another layer's check may yet fail after this one has passed.
-    /// A layer that keeps a count or a copy of writes needs [`review`](Self::review) instead.
-    pub fn apply_if(
-        self,
-        txn: &mut LayerTxn,
-        check: impl Fn(&Effect) -> Result<(), Failure>,
-    ) -> Applied {
-        self.apply_under(txn, Judgement::Check(&check), None)
-    }
-
-    /// Like [`apply_if`](Self::apply_if). But a transaction's part that passes its [trial](Effect::is_trial) comes to
+    ///
+    /// A transaction's part that passes its [trial](Effect::is_trial) comes to
     /// `L`'s `apply` again with `header`, if and when it commits. The layer must then pass it on, and its
     /// objections are ignored. That may be inside an entry that `L` has wrapped, so hold no lock meanwhile.
     pub fn review<L: Layer>(

@@ -34,7 +34,7 @@ impl Layer for Censor {
     }
 
     fn apply(&self, txn: &mut LayerTxn, (): (), rest: Entry) -> Applied {
-        rest.apply_if(txn, |effect| match effect.writes().last() {
+        rest.review::<Self>(txn, &(), |effect| match effect.writes().last() {
             Some((b"note", Some(value))) if value == b"secret" => {
                 Err(Denied.because(effect.database))
             }

@@ -17,9 +17,10 @@ use crate::strangers::Origin;
 /// TCP tries again only after a second, which every healed cut would have to wait out. So further
 /// attempts start this far apart, and the first to get any answer decides.
 const ATTEMPT_GAP: Duration = Duration::from_millis(200);
-const ATTEMPTS: u32 = 5;
+/// The first of them has time for the longest round trip that is allowed.
+const ATTEMPTS: u32 = 8;
 /// For the other machine to take the connection, which it does however busy the node on it is.
-pub(crate) const CONNECT_TIME_MAX: Duration = ATTEMPT_GAP.saturating_mul(ATTEMPTS);
+const CONNECT_TIME_MAX: Duration = ATTEMPT_GAP.saturating_mul(ATTEMPTS);
 
 /// With what this node said of itself.
 pub(crate) type Dialled = (Box<dyn Connection>, Origin);

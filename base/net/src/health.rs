@@ -11,6 +11,7 @@ use std::time::Duration;
 use stratum_host::Instant;
 use stratum_types::{Incarnation, NodeId};
 
+use crate::distance::Distance;
 use crate::leaders::Leadership;
 use crate::link::Link;
 use crate::pings::{IDLE_TICK, Pings};
@@ -50,6 +51,7 @@ pub(crate) struct Vitals {
     /// When a connection to it last timed out, though it answered pings.
     blocked_at: Option<Instant>,
     pub pings: Pings,
+    pub distance: Distance,
     pub leadership: Leadership,
 }
 

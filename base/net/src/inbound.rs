@@ -77,7 +77,7 @@ impl Drop for DropHandlers {
 impl Peers {
     pub(crate) async fn accept_from(self, mut listener: Box<dyn Listener>) {
         let _when_the_node_ends = DropHandlers(self.handlers().clone());
-        let _hearing = self.hear_of_leaders();
+        let _hearing = (self.hear_of_leaders(), self.hear_echoes());
         loop {
             match listener.accept().await {
                 Ok((caller, from)) => {

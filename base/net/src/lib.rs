@@ -6,6 +6,7 @@
 
 mod calls;
 mod dial;
+mod distance;
 mod duplicate_id;
 mod flush;
 mod frame;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -13,6 +14,7 @@ use stratum_types::{DataOwner, Incarnation, LogId, NodeId, wire};
 use tokio::sync::{Notify, watch};
 
 use crate::calls::{CallId, Calls};
+use crate::distance::UsualRoundTrip;
 use crate::frame::{Envelope, Route};
 use crate::inbound::Handlers;
 use crate::introductions::Introductions;
@@ -25,6 +27,8 @@ use crate::{Affiliation, CallError, Handler, Identity, Lane, Message, Request, R
 
 const RECENT_CALLERS_MAX: usize = 4;
 const FEW_NODES_MAX: usize = 64;
+/// Its own, and one for a callee that must ask others, or for a connection that is not open yet.
+const ROUND_TRIPS_A_CALL: u32 = 2;
 
 /// A node's way to the others, and to itself. Clones share it, and it lasts as long as the node.
 #[derive(Clone)]
@@ -49,6 +53,7 @@ struct Shared {
     tunnels: Tunnels,
     calls: Calls,
     pace: Mutex<Pace>,
+    usual_round_trip: UsualRoundTrip,
     introductions: Introductions,
     shares_suspicions: AtomicBool,
     health_changes: watch::Sender<()>,
@@ -90,6 +95,7 @@ impl Peers {
             handlers: Handlers::default(),
             tunnels: Tunnels::default(),
             pace: Mutex::default(),
+            usual_round_trip: UsualRoundTrip::default(),
             introductions: Introductions::default(),
             shares_suspicions: AtomicBool::new(false),
             health_changes: watch::Sender::new(()),
@@ -244,7 +250,33 @@ impl Peers {
 
     /// Sends a request now, and returns a future for its reply. A reply belongs to this very
     /// call, so it was made after the call began.
+    ///
+    /// The callee has so much time for its `work`, and the link's [round trips](Self::round_trip) are added.
     pub fn call<R: Request>(
+        &self,
+        to: NodeId,
+        request: &R,
+        work: Duration,
+    ) -> impl Future<Output = Result<R::Reply, CallError>> + Send + use<R> {
+        let (peers, reply) = (self.clone(), self.call_unlimited(to, request));
+        async move {
+            let (mut reply, mut wait) = (pin!(reply), work);
+            for is_last in [false, true] {
+                if let Ok(reply) = peers.host().timeout(wait, &mut reply).await {
+                    return reply;
+                }
+                wait = peers.round_trip(to) * ROUND_TRIPS_A_CALL;
+                if is_last || wait.is_zero() {
+                    break;
+                }
+            }
+            peers.doubt_distance(&peers.link(to), Duration::MAX);
+            Err(CallError::TimedOut(to))
+        }
+    }
+
+    /// The same for a reply that is of no use after `limit`, however far the callee is.
+    pub fn call_within<R: Request>(
         &self,
         to: NodeId,
         request: &R,
@@ -404,6 +436,10 @@ impl Peers {
 
     pub(crate) fn pace(&self) -> &Mutex<Pace> {
         &self.shared.pace
+    }
+
+    pub(crate) fn usual(&self) -> &UsualRoundTrip {
+        &self.shared.usual_round_trip
     }
 
     pub(crate) fn introductions(&self) -> &Introductions {

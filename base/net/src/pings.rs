@@ -141,6 +141,10 @@ impl Pings {
     }
 }
 
+fn ticks_in(time: Duration) -> u32 {
+    time.div_duration_f32(TICK) as u32
+}
+
 impl Vitals {
     pub fn is_pinged(&self) -> bool {
         self.needs_every_tick() || self.pings.needs_idle_ticks()
@@ -157,6 +161,7 @@ impl Vitals {
         let is_idle_due = pings_idle && self.is_idle_ping_due(now);
         let (pings, traffic) = (&mut self.pings, &link.traffic);
         link.is_hastened.store(false, Relaxed);
+        let timeout = pings.timeout.ticks() + 2 * ticks_in(self.distance.round_trip());
         let is_used = traffic.unconfirmed.swap(0, Relaxed) > 0 || pings.is_put_off;
         let was_heard = traffic.was_heard.swap(false, Relaxed) && self.health.is_up();
         if let Some((_, ticks)) = &mut pings.unanswered {
@@ -170,7 +175,7 @@ impl Vitals {
                 sought > 0
             }
             _ if self.health == Health::Gone => take(&mut pings.ticks_sought) > 0 || is_used,
-            Some((_, ticks)) => ticks.is_multiple_of(pings.timeout.ticks() / 2),
+            Some((_, ticks)) => ticks.is_multiple_of(timeout / 2),
             None => {
                 pings.is_put_off = is_used;
                 is_used && (pings_idle || !was_heard)
@@ -181,7 +186,7 @@ impl Vitals {
             && link.is_connected()
             && !pings.ticks_unanswered().is_multiple_of(TICKS_TO_SILENT);
         if is_due || is_idle_due {
-            if pings.ticks_unanswered() >= pings.timeout.ticks() {
+            if pings.ticks_unanswered() >= timeout {
                 link.reset();
                 if !self.health.is_down() {
                     self.health = Health::Silent;
@@ -286,25 +291,32 @@ impl Peers {
     }
 
     pub(crate) fn hear_pong(&self, link: &Link, (incarnation, has_bad_disk, in_doubt): Pong) {
+        let mut waited = None;
         self.update(link, |vitals| {
             let (now, pings) = (self.host().now(), &mut vitals.pings);
-            if let Some((_, ticks)) = pings.unanswered {
+            let round_trip = vitals.distance.round_trip();
+            if let Some((sent, ticks)) = pings.unanswered {
+                waited = Some(now - sent);
                 pings.timeout.note_pong(ticks, vitals.health == Health::Silent);
             }
             let (sent, ticks) = pings.unanswered.take().unwrap_or((now, 0));
+            let ticks = ticks.saturating_sub(ticks_in(round_trip));
             pings.lateness = pings.lateness.max(match vitals.health {
                 Health::Silent => Lateness::Returned,
                 Health::Up | Health::Unknown if ticks >= TICKS_TO_LATE => Lateness::Late,
                 _ => Lateness::Prompt,
             });
             if vitals.health != Health::Gone {
-                let took = (now - sent).min(TICK * TICKS_TO_SILENT);
+                let took = (now - sent).min(TICK * TICKS_TO_SILENT + round_trip);
                 pings.round_trip_max = pings.round_trip_max.max(took);
             }
             vitals.health = Health::Up;
             (vitals.incarnation, vitals.has_bad_disk) = (Some(incarnation), has_bad_disk);
             vitals.leadership.forget_reports();
         });
+        if let Some(waited) = waited {
+            self.doubt_distance(link, waited);
+        }
         self.reconsider_ticks();
         for strand in Strand::all() {
             if let Some(last) = in_doubt[strand.index()] {
@@ -329,6 +341,7 @@ impl Peers {
                 let peers = Vec::from_iter(self.active_links().into_iter().filter_map(lateness));
                 self.pace().lock().adjust(&peers);
                 self.have_callees_pinged();
+                self.review_usual_round_trip();
             }
             let stretch = self.pace().lock().stretch();
             let pings_idle = is_idle_tick && idle_ticks.is_multiple_of(stretch);

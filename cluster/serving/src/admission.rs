@@ -63,7 +63,7 @@ impl<D: Database> Served<D> {
         if payer == ClientId::default() {
             return Ok(None);
         }
-        let turn = self.host().timeout(self.patience, turns.take(payer)).await;
+        let turn = self.host().timeout(self.patience(), turns.take(payer)).await;
         turn.map(Some).map_err(|_| overloaded())
     }
 }

@@ -32,7 +32,8 @@ impl<D: Database> Served<D> {
         if D::begin_above(dataset, floor).is_none() {
             return Ok(());
         }
-        let (target, deadline) = (Target { shard, place: None }, self.host().now() + self.patience);
+        let (target, deadline) =
+            (Target { shard, place: None }, self.host().now() + self.patience());
         self.perform_at(target, &BeginAbove { dataset, floor }, deadline).await
     }
 }

@@ -64,7 +64,7 @@ impl<D: Database> Served<D> {
         place: Option<Place>,
         job: &J,
     ) -> Result<J::Output, Failure> {
-        let deadline = self.host().now() + self.patience;
+        let deadline = self.host().now() + self.patience();
         let first = match self.known_shard_of(place) {
             Some(shard) => Some(self.perform_at(Target { shard, place }, job, deadline).await),
             None => None,

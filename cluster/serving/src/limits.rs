@@ -8,6 +8,11 @@ use stratum_stack::{Failure, FailureKind};
 
 /// How long a call waits for the cluster before it is failed, so that its client tries elsewhere.
 pub const PATIENCE: Duration = Timing::CALL;
+/// Between far nodes it waits for so many round trips more: to a replica, for the time, to the sequencer,
+/// and to a majority.
+pub(crate) const ROUND_TRIPS_A_CALL: u32 = 4;
+/// To its coordinator, and then as many for its other parts as for its first.
+pub(crate) const ROUND_TRIPS_A_TRANSACTION: u32 = 1 + 2 * ROUND_TRIPS_A_CALL;
 
 /// A command or an answer that is larger than this lets smaller ones go first.
 pub(crate) const SMALL_BYTES_MAX: usize = 32 << 10;

@@ -63,7 +63,7 @@ impl<D: Database> Served<D> {
         // No split can send it elsewhere, so the proposal is the only copy that need be kept.
         let answering = write.send(self, &replica);
         drop(write);
-        self.host().timeout(self.patience, answering).await.map_err(|_| unconfirmed())?
+        self.host().timeout(self.patience(), answering).await.map_err(|_| unconfirmed())?
     }
 }
 
@@ -123,7 +123,7 @@ impl<D: Database> Write<D> {
         made: Instant,
     ) -> stratum_stack::Proposing<'a, D> {
         let proposing = replica.propose(&self.command).with_all(&self.attachments);
-        let proposing = proposing.by(served.client).between(made, made + served.patience);
+        let proposing = proposing.by(served.client).between(made, made + served.patience());
         proposing.of_kind(D::describe(&self.command).kind).giving_way_above(SMALL_BYTES_MAX)
     }
 

@@ -18,7 +18,7 @@ use crate::fan_out::OnSlice;
 use crate::floors::BeginAbove;
 use crate::forward::{Channels, Outages, Referrals};
 use crate::gateway::stream::LocalStreams;
-use crate::limits::{PATIENCE, late};
+use crate::limits::{PATIENCE, ROUND_TRIPS_A_CALL, late};
 use crate::lookup::Lookup;
 use crate::metering::{DatabaseMeters, Labels};
 use crate::propose::Write;
@@ -39,7 +39,9 @@ pub struct Served<D: Database> {
     pub(crate) account: Account,
     /// Whose turn the calls take at a replica.
     pub(crate) client: ClientId,
-    pub(crate) patience: Duration,
+    /// See [`Self::patience`].
+    pub(crate) work_time: Duration,
+    pub(crate) round_trips: u32,
     pub(crate) labels: Labels,
     /// For the calls that name no place, if that is not the home shard.
     pub(crate) instance_shard: Option<LogId>,
@@ -114,7 +116,8 @@ impl<D: Database> Served<D> {
             shared,
             account,
             client,
-            patience: PATIENCE,
+            work_time: PATIENCE,
+            round_trips: ROUND_TRIPS_A_CALL,
             labels: Labels::default(),
             instance_shard: None,
             if_revision: None,
@@ -132,9 +135,24 @@ impl<D: Database> Served<D> {
         Self { shared, account: account.clone(), client, labels: self.labels.clone(), ..*self }
     }
 
-    /// The same, with calls that give up after `patience`, in place of [`PATIENCE`].
-    pub fn within(&self, patience: Duration) -> Self {
-        Self { patience, ..self.clone() }
+    /// The same, with calls that have `work_time` besides their round trips, in place of [`PATIENCE`].
+    pub fn within(&self, work_time: Duration) -> Self {
+        Self { work_time, ..self.clone() }
+    }
+
+    /// For a step of a call, which has so much time `left` in all.
+    pub(crate) fn with_time_left(&self, left: Duration) -> Self {
+        Self { work_time: left, round_trips: 0, ..self.clone() }
+    }
+
+    /// How long a call waits for the cluster: the work's time, and its round trips.
+    pub fn patience(&self) -> Duration {
+        self.work_time + self.round_trip() * self.round_trips
+    }
+
+    /// See [`Peers::usual_round_trip`].
+    pub fn round_trip(&self) -> Duration {
+        self.shared.peers.usual_round_trip()
     }
 
     /// The same, for the instance on this shard, of a database that is not sharded.
@@ -214,6 +232,6 @@ impl<D: Database> Served<D> {
         &self,
         work: impl Future<Output = Result<T, Failure>>,
     ) -> impl Future<Output = Result<T, Failure>> {
-        self.host().timeout(self.patience, work).map(|outcome| outcome.map_err(|_| late())?)
+        self.host().timeout(self.patience(), work).map(|outcome| outcome.map_err(|_| late())?)
     }
 }

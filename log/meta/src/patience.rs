@@ -14,6 +14,8 @@ use stratum_types::NodeId;
 use crate::reach::Reach;
 
 const DOUBLINGS_MAX: u32 = 4;
+/// To a member, from there to the leader, and from there to a majority.
+const ROUND_TRIPS: u32 = 3;
 /// Limits halve again each time that nothing has needed them for this long.
 const HALF_LIFE: Duration = Duration::from_secs(30);
 
@@ -32,6 +34,7 @@ impl Patience {
 
     pub fn stretch(&self, usual: Duration) -> Duration {
         usual * self.peers.slowdown().max(1 << self.doublings())
+            + self.peers.usual_round_trip() * ROUND_TRIPS
     }
 
     /// Gives `work` up after the stretched limit.

@@ -319,7 +319,7 @@ impl<Q: Query> Calls<Q> {
             let (served, Read { owed, work: query }) = (self.served.clone(), read);
             let (place, job) = (query.place(), Reading(query));
             self.waits.push(async move {
-                let answer = path.take(&served, place, &job, arrived + served.patience).await;
+                let answer = path.take(&served, place, &job, arrived + served.patience()).await;
                 Resumed::Read(Read { owed, work: job.0 }, answer)
             });
             is_any = true;
@@ -368,7 +368,7 @@ impl<Q: Query> Calls<Q> {
     fn start_aside(&mut self) -> bool {
         let is_any = !self.executor.aside.is_empty();
         for aside in std::mem::take(&mut self.executor.aside) {
-            let deadline = self.served.host().now() + self.served.patience;
+            let deadline = self.served.host().now() + self.served.patience();
             self.waits.push(aside.start(self.served.clone(), Some(deadline)).map(Resumed::Aside));
         }
         is_any
@@ -378,7 +378,7 @@ impl<Q: Query> Calls<Q> {
 impl<Q: Query> Turn<Q> {
     fn begin(served: &Served<Q::Database>) -> Self {
         let began = served.host().now();
-        let deadline = began + served.patience;
+        let deadline = began + served.patience();
         Self { began, deadline, calls: 0, last_dataset: None, destinations: BTreeMap::new() }
     }
 

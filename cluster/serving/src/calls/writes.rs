@@ -94,7 +94,7 @@ impl<D: Database> Writes<D> {
             (self.proposed, self.mailbox.get_or_insert_with(new_mailbox).clone());
         let proposing =
             job.prepare(served, replica, made).wanted_by(self.caller.get_or_insert_default());
-        let (shard, deadline) = (replica.replica().shard(), made + served.patience);
+        let (shard, deadline) = (replica.replica().shard(), made + served.patience());
         self.in_flight.insert(number, InFlight { owed, deadline, shard, job });
         proposing.then(move |outcome| mailbox.lock().push(number, outcome));
     }

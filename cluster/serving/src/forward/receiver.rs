@@ -82,7 +82,7 @@ pub(super) fn serve<D: Database, J: Job<D>, const IS_LARGE: bool>(
             Err(why) => return responder.reply(&refuse_all::<J::Output>(jobs.count, why)),
         };
         let (host, patience) = (served.host(), Duration::from_millis(jobs.patience_ms));
-        let (served, way_back) = (Served { patience, ..served.by(&account) }, way_back.clone());
+        let (served, way_back) = (served.by(&account).with_time_left(patience), way_back.clone());
         let deadline = host.now() + patience;
         // A turn has limits of its own. Under tokio's, most jobs would be polled in vain.
         let working = tokio::task::unconstrained(async move {

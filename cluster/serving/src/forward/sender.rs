@@ -24,7 +24,9 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::messages::{Batch, Jobs, Outcomes, lane};
 use super::until_room;
-use crate::limits::{CALL_OVERHEAD, PATIENCE, TURN_BYTES_MAX, TURN_REPLIES_MAX, over_budget};
+use crate::limits::{
+    CALL_OVERHEAD, PATIENCE, ROUND_TRIPS_A_CALL, TURN_BYTES_MAX, TURN_REPLIES_MAX, over_budget,
+};
 
 /// The receiver begins all of a batch in one turn, and each of these may read many rows at once.
 const LARGE_JOBS_MAX: usize = 32;
@@ -122,7 +124,8 @@ impl<T: Wire> Sender<T> {
     }
 
     async fn take_turn<const IS_LARGE: bool>(self: Arc<Self>, node: NodeId) {
-        let Ok(Some(introduction)) = self.host.timeout(PATIENCE, self.open((node, IS_LARGE))).await
+        let patience = PATIENCE + self.peers.usual_round_trip() * ROUND_TRIPS_A_CALL;
+        let Ok(Some(introduction)) = self.host.timeout(patience, self.open((node, IS_LARGE))).await
         else {
             let line = self.queues.lock().remove(&(node, IS_LARGE));
             let queued = line.into_iter().flat_map(|mut line| line.withdraw(|_| true));
@@ -158,7 +161,7 @@ impl<T: Wire> Sender<T> {
         let (batch, (heard, outcomes)) = (jobs.batch, mpsc::unbounded_channel());
         self.in_flight.lock().insert(batch, heard);
         self.batches.inc();
-        let reply = self.peers.call(node, &Batch::<IS_LARGE>(jobs), patience);
+        let reply = self.peers.call_within(node, &Batch::<IS_LARGE>(jobs), patience);
         self.clone().collect((node, batch), callers, outcomes, reply)
     }
 

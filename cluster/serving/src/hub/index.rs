@@ -67,6 +67,16 @@ impl Index {
         }
     }
 
+    pub fn holders(&self, topic: &Topic) -> Vec<Holder> {
+        let shared = match topic {
+            Topic::Prefix(key) => self.prefixes.get(key),
+            Topic::Key(key) => self.keys.get(key),
+            Topic::KeyOnce(key) => self.keys_once.get(key),
+            Topic::Range(it) => self.ranges.get(&it.stem()).and_then(|all| all.get(it)),
+        };
+        shared.map_or(Vec::new(), |it| it.holders.iter().copied().collect())
+    }
+
     pub fn sorted_topics(&self) -> Vec<Topic> {
         let mut all = Vec::from_iter(self.prefixes.keys().cloned().map(Topic::Prefix));
         all.extend(self.keys.keys().cloned().map(Topic::Key));

@@ -190,6 +190,15 @@ impl<P: Protocol> Subscriptions<P> {
         self.wake(mailbox);
     }
 
+    /// The same for all who subscribe to `topic`.
+    pub fn interrupt_holders(&mut self, topic: &Topic, lapse: P::Lapse) {
+        for (number, _) in self.index.holders(topic) {
+            if let Some(mailbox) = self.subscribers.get(&number).map(|it| it.mailbox.clone()) {
+                self.interrupt(&mailbox, lapse);
+            }
+        }
+    }
+
     /// Has the hub wake a subscriber in its turn.
     pub fn wake(&mut self, mailbox: &Arc<Mailbox<P>>) {
         if mailbox.join_line() {

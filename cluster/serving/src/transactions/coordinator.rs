@@ -308,7 +308,8 @@ impl<D: Database> Coordinating<D> {
     ) -> Tally {
         let (count, now) = (commands.len(), self.served.host().now());
         for (part, command) in commands {
-            let (served, place) = (self.served.within(deadline.max(now) - now), parts.places[part]);
+            let (served, place) =
+                (self.served.with_time_left(deadline.max(now) - now), parts.places[part]);
             let is_guarded = place.dataset == parts.places[0].dataset;
             let mut attachments =
                 if is_guarded { parts.guards.clone() } else { Attachments::default() };

@@ -46,6 +46,7 @@ use self::reads::HasRecord;
 use self::steps::{Finish, Prepare, Resolve};
 use self::waiting::HeldWrite;
 use crate::job::{Job, Target};
+use crate::limits::{ROUND_TRIPS_A_CALL, ROUND_TRIPS_A_TRANSACTION};
 use crate::{Kind, Served};
 
 pub const PARTS_MAX: usize = 100;
@@ -129,11 +130,13 @@ impl<D: Database> Served<D> {
 
     /// For work that no client pays for, or can hold up.
     fn for_node(&self) -> Self {
-        self.by(&stratum_access::Account::UNLIMITED).within(crate::PATIENCE)
+        let (work_time, round_trips) = (crate::PATIENCE, ROUND_TRIPS_A_CALL);
+        Self { work_time, round_trips, ..self.by(&stratum_access::Account::UNLIMITED) }
     }
 
     async fn coordinate(&self, parts: Parts<D>) -> Result<Transacted<D>, Failure> {
-        self.perform_at_leader(parts.places[0], &Transact(Arc::new(parts))).await
+        let served = Self { round_trips: ROUND_TRIPS_A_TRANSACTION, ..self.clone() };
+        served.perform_at_leader(parts.places[0], &Transact(Arc::new(parts))).await
     }
 
     /// In a task of its own, so that a client which stops reading its replies holds up no other.
@@ -149,7 +152,7 @@ impl<D: Database> Served<D> {
         place: Place,
         job: &J,
     ) -> Result<J::Output, Failure> {
-        let (place, deadline) = (Some(place), self.host().now() + self.patience);
+        let (place, deadline) = (Some(place), self.host().now() + self.patience());
         let mut first = None;
         if let Some(shard) = self.known_shard_of(place) {
             let (target, replica) = (Target { shard, place }, self.fit_replica(shard));

@@ -112,7 +112,7 @@ impl<D: Database> Served<D> {
             Ending::Abort(..) => "transaction.resolved_to_abort",
         });
         let (finish, place) = (Finish { attempt: attempt.id, ending }, Some(vote.place));
-        let deadline = self.host().now() + self.patience;
+        let deadline = self.host().now() + self.patience();
         let _otherwise_it_is_begun_again =
             self.perform_until(&replica, place, &finish, deadline).await;
     }

@@ -64,7 +64,7 @@ pub(super) fn send_inside<D: Database>(
 ) -> impl Future<Output = Outcome> + use<D> {
     let (now, caller) = (served.host().now(), Caller::default());
     let proposing = proposing.inside::<Transactions>(header);
-    let proposing = proposing.by(served.client).between(now, now + served.patience);
+    let proposing = proposing.by(served.client).between(now, now + served.patience());
     let proposing = proposing.of_kind(D::describe(command).kind).giving_way_above(SMALL_BYTES_MAX);
     proposing.wanted_by(&caller).outcome().inspect(|_| drop(caller))
 }

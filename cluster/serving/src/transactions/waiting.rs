@@ -86,7 +86,7 @@ impl<D: Database> Served<D> {
     }
 
     pub(super) fn wait_deadline_from(&self, arrived: Instant) -> Instant {
-        arrived + self.patience * 3 / 4
+        arrived + self.patience() * 3 / 4
     }
 
     /// For a write that has met an intent.
@@ -96,7 +96,7 @@ impl<D: Database> Served<D> {
         deadline: Instant,
     ) -> Result<Answer<D>, Failure> {
         let (place, now) = (place_of(&write), self.host().now());
-        self.within(deadline.max(now) - now).perform_aside(place, HeldWrite(write)).await
+        self.with_time_left(deadline.max(now) - now).perform_aside(place, HeldWrite(write)).await
     }
 
     /// The same, in this node's queue.

@@ -43,7 +43,7 @@ impl<D: Watchable> Served<D> {
                 outcome => break outcome?,
             }
             // Earlier batches may fill the client's memory, and be about to leave.
-            let _ = host.timeout(self.patience, self.until_room()).await;
+            let _ = host.timeout(self.patience(), self.until_room()).await;
         };
         let holding = (stretch.bytes() >= HELD_BYTES_MIN).then_some(holding);
         Ok((stretch, holding))

@@ -145,7 +145,7 @@ impl<D: Watchable> Served<D> {
             return self.perform(place, &job).await;
         }
         // A watch that is under way outlasts a replica's short absence, as in a move.
-        let served = self.within(self.patience + WAIT_MAX);
+        let served = self.within(self.work_time + WAIT_MAX);
         let trying = async {
             loop {
                 match served.perform(place, &job).await {

@@ -10,11 +10,22 @@ use super::hangup::Hangup;
 const ROUND: Duration = Duration::from_millis(100);
 /// Renewals go unconfirmed for up to this long when a failover takes a second.
 const FAILOVER: Duration = Duration::from_millis(1800);
+/// And at a gateway for so many round trips more: for its last beat, a dial with TLS, and its next.
+const ROUND_TRIPS_TO_MOVE: u32 = 6;
 
 /// How long a node keeps a client whose session it may be failing to renew. Clients ping at a third
 /// of their timeout, so this leaves them another third to move in, or a sixth of a short one.
 pub(super) fn patience(timeout: Duration) -> Duration {
-    (timeout / 3).max(FAILOVER).min(timeout / 2)
+    patience_at(Duration::ZERO, timeout)
+}
+
+/// The same between far nodes.
+pub(super) fn patience_at(round_trip: Duration, timeout: Duration) -> Duration {
+    (timeout / 3).max(FAILOVER + round_trip * ROUND_TRIPS_TO_MOVE).min(patience_max(timeout))
+}
+
+pub(super) fn patience_max(timeout: Duration) -> Duration {
+    timeout / 2
 }
 
 impl Frontend {
@@ -41,7 +52,7 @@ impl Frontend {
             if self.backend.handle.replica().was_found(|it| it.views.is_err()) {
                 self.hub.dismiss(Hangup::Unavailable, |_| true);
             }
-            self.dismiss_the_unrenewed(confirmed);
+            self.dismiss_the_unrenewed(confirmed, Duration::ZERO);
             self.host()
                 .sleep_until((confirmed + patience_min).max(self.host().now() + ROUND))
                 .await;
@@ -51,11 +62,11 @@ impl Frontend {
 
 impl<B> Frontend<B> {
     /// Only the renewals from before `confirmed` are known to have counted.
-    pub(super) fn dismiss_the_unrenewed(&self, confirmed: Instant) {
+    pub(super) fn dismiss_the_unrenewed(&self, confirmed: Instant, round_trip: Duration) {
         let (now, patience_min) = (self.host().now(), patience(self.settings.session_timeout_min));
         if now - confirmed >= patience_min {
             self.hub.dismiss(Hangup::CutOff, |client| {
-                now - confirmed.max(client.renewed) >= patience(client.timeout)
+                now - confirmed.max(client.renewed) >= patience_at(round_trip, client.timeout)
             });
         }
     }

@@ -60,6 +60,8 @@ pub(super) mod down {
     pub const ANCESTOR: u8 = 11;
     /// The restrictions of the stream's oldest notice that came without them.
     pub const RESTRICTIONS: u8 = 12;
+    /// This topic's notices outrun the link. No more of them come, so its watchers must be hung up on.
+    pub const GIVEN_UP: u8 = 13;
 }
 
 pub(super) fn put(batch: &mut Vec<u8>, kind: u8, channel: u64, body: &impl Serialize) {

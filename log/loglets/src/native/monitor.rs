@@ -40,6 +40,8 @@ const LONE_DOUBT: Duration = Duration::from_secs(1);
 /// A stall is counted in ticks, so that a node that was itself paused does not see one.
 const STALL_TICK: Duration = Duration::from_millis(250);
 const TICKS_TO_STALL: u32 = 8;
+/// Until a server hears that what it has stored is committed.
+const ROUND_TRIPS_TO_COMMIT: u32 = 2;
 /// For a server whose own disk crawls. If the others' do too, a commit takes that long anyway, and
 /// a seal would stop even the reads for several syncs. If theirs do not, they will act.
 const TICKS_TO_STALL_IN_A_CRAWL: u32 = 120;
@@ -70,9 +72,10 @@ impl Native {
                 self.host().sleep(STALL_TICK).await;
                 let excused = matches!(*self.condition.borrow(), Condition::OutOfReach(_));
                 ticks = if excused || self.copy.committed() > committed { 0 } else { ticks + 1 };
+                let travel = self.peers().usual_round_trip() * ROUND_TRIPS_TO_COMMIT;
                 let stalled = match self.host().is_disk_crawling() {
                     true => ticks >= TICKS_TO_STALL_IN_A_CRAWL,
-                    false => ticks >= TICKS_TO_STALL,
+                    false => ticks >= TICKS_TO_STALL + travel.div_duration_f32(STALL_TICK) as u32,
                 };
                 self.symptoms
                     .send_if_modified(|it| std::mem::replace(&mut it.stalled, stalled) != stalled);

@@ -51,7 +51,7 @@ impl Shared {
         loop {
             let announce = self.rounds.begin().await;
             let Some((holder, until)) = *self.holder.lock() else { continue };
-            let answer = peers.call(holder, &HowFar, until - peers.host().now()).await;
+            let answer = peers.call_within(holder, &HowFar, until - peers.host().now()).await;
             let _ = announce.send(answer.ok().flatten());
         }
     }

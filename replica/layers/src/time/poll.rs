@@ -67,7 +67,7 @@ async fn read_wall_clocks(
 ) -> Vec<Reading> {
     let (host, began) = (peers.host(), peers.host().now());
     let read = |&node| async move {
-        let time = peers.call(node, request, patience).await;
+        let time = peers.call_within(node, request, patience).await;
         // An answer that lay unread while this node was paused says too little.
         Some((node, time.ok()?, host.now())).filter(|it| it.2 - began <= patience)
     };

@@ -38,6 +38,8 @@ const UNCONFIRMED_MAX: Duration = Duration::from_millis(1000);
 const UNCONFIRMED_ROUND_TRIPS_MAX: u32 = 4;
 /// A slow replica still works off so much for a gateway that is parting.
 const BACKLOG_FINISHED_MAX: Duration = Duration::from_millis(100);
+/// How long the link may take for the news that every client's next answer waits behind.
+const NEWS_TIME_MAX: Duration = Duration::from_millis(700);
 const BEATS_KEPT_MAX: usize = 1024;
 
 /// What a protocol does at a replica for the gateways.
@@ -68,6 +70,12 @@ pub trait Responder: Send + 'static {
     /// Does what is due, and says whether there is news to send. The task is woken when more is. While
     /// the link `is_full` no batch can go, so what is left over should wait [by turns](super::ByTurns).
     fn work(&mut self, context: &mut Context, is_full: bool) -> Result<bool, Broken>;
+
+    /// Follows [`work`](Self::work) while the link is full. News that takes no turns holds all clients up,
+    /// so it must give up those for whom more than `bytes_max` of that waits. No gateway of 0.8.0 causes it.
+    fn shed(&mut self, _bytes_max: usize) -> Result<(), Broken> {
+        Ok(())
+    }
 
     /// Puts the news in `batch`, which is empty. It may leave some for later if that gets [`BATCH_BYTES`].
     fn seal(&mut self, batch: &mut Vec<u8>) -> Result<(), Broken>;
@@ -101,6 +109,7 @@ pub(crate) type LocalStreams = Mutex<BTreeMap<LogId, mpsc::UnboundedSender<Box<d
 
 struct Downlinks<D: Database, U> {
     host: Host,
+    served: Served<D>,
     replica: Handle<D>,
     upstream: Arc<U>,
     rate: Mutex<Rate>,
@@ -114,7 +123,9 @@ impl<D: Database> Served<D> {
     pub async fn serve_gateways(&self, replica: Handle<D>, upstream: Arc<impl Upstream>) {
         let (host, shard) = (self.host(), replica.replica().shard());
         let (rate, delay, confirmations) = Default::default();
-        let all = Downlinks { host: host.clone(), replica, upstream, rate, delay, confirmations };
+        let served = self.clone();
+        let all =
+            Downlinks { host: host.clone(), served, replica, upstream, rate, delay, confirmations };
         let all = Arc::new(all);
         let (peers, (arrive, mut arrivals)) =
             (self.peers_for_streams(shard), mpsc::unbounded_channel());
@@ -168,7 +179,7 @@ impl<D: Database, U: Upstream> Downlinks<D, U> {
         let confirmed = self.upstream.confirmed();
         let (lag, (last, round_trip)) =
             (self.host.now() - confirmed, &mut *self.confirmations.lock());
-        if std::mem::replace(last, confirmed) != confirmed && lag < PATIENCE {
+        if std::mem::replace(last, confirmed) != confirmed && lag < self.served.patience() {
             round_trip.add_sample(lag);
         }
         let usual = round_trip.least().unwrap_or_default();
@@ -176,7 +187,7 @@ impl<D: Database, U: Upstream> Downlinks<D, U> {
     }
 
     async fn pass_barrier(&self) -> Option<()> {
-        self.host.timeout(PATIENCE, self.replica.read()).await.ok()?.ok().map(drop)
+        self.host.timeout(self.served.patience(), self.replica.read()).await.ok()?.ok().map(drop)
     }
 
     /// A sample is the wait for a core, and then for a barrier or for a turn to write.
@@ -261,6 +272,9 @@ impl<D: Database, U: Upstream> Downlink<'_, D, U> {
 
         let is_full = !self.pipe.takes_batch();
         self.owes_batch |= self.responder.work(context, is_full)?;
+        if is_full && let Some(bytes_max) = self.pipe.bytes_in(NEWS_TIME_MAX) {
+            self.responder.shed(bytes_max)?;
+        }
         if self.owes_batch && !is_full {
             self.responder.seal(&mut self.buffer)?;
             self.owes_batch = self.buffer.len() >= BATCH_BYTES;

@@ -128,6 +128,11 @@ impl Pipe {
         self.window.as_ref().and_then(|it| it.round_trip.least()).unwrap_or_default()
     }
 
+    /// See [`Window::bytes_in`]. There is none for an end of 0.8.0.
+    pub fn bytes_in(&self, time: Duration) -> Option<usize> {
+        self.window.as_ref()?.bytes_in(time)
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.input.len() + self.parts.len() + self.long_batch.0.len() + self.output.len()
     }

@@ -2,12 +2,15 @@
 //!
 //! It asks one after another. An offer takes two round trips that nobody may have measured yet, so it
 //! does not give up on one that is slow to answer. It asks the next as well.
+//!
+//! A far gateway that has lost its replica cannot spare those round trips. It asks all at once, and dials
+//! each meanwhile.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, join_all, select};
+use futures::future::{BoxFuture, join, join_all, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use stratum_host::{Connection, Instant};
@@ -101,6 +104,12 @@ impl<D: Database, P: Downstream> Search<'_, D, P> {
     pub async fn run(self) -> Option<Successor> {
         let (host, mut inquiries) = (self.uplink.host(), Inquiries::default());
         let must_go = self.reason >= Reason::Unfit;
+        if self.reason == Reason::Lost
+            && !self.uplink.usual_round_trip().is_zero()
+            && let Some(successor) = self.race().await
+        {
+            return Some(successor);
+        }
         loop {
             self.ask_each(&mut inquiries).await;
             if !must_go && inquiries.best.is_none() {
@@ -116,6 +125,26 @@ impl<D: Database, P: Downstream> Search<'_, D, P> {
                 if self.reason == Reason::Lost { PAUSE_WHEN_LOST } else { PAUSE_WHEN_UNFIT };
             host.sleep(host.jitter(pause)).await;
         }
+    }
+
+    /// Takes the first offer that lacks nothing, or else the best of those that come soon after the first.
+    async fn race(&self) -> Option<Successor> {
+        let enter = async |node| {
+            let (rank, pipe) = join(self.ask(node), self.dial(node)).await;
+            Some((rank?, (node, pipe?)))
+        };
+        let mut entrants =
+            FuturesUnordered::from_iter(self.candidates().await.into_iter().map(enter));
+        let (host, mut best) = (self.uplink.host(), None::<(Rank, Successor)>);
+        let mut deadline = host.now() + self.wait(DIAL_ROUND_TRIPS);
+        while best.as_ref().is_none_or(|it| it.0 != Rank::BEST)
+            && let Ok(Some(entrant)) = host.timeout_at(deadline, entrants.next()).await
+        {
+            if entrant.as_ref().map(|it| it.0) > best.as_ref().map(|it| it.0) {
+                (best, deadline) = (entrant, deadline.min(host.now() + HEAD_START));
+            }
+        }
+        best.map(|it| it.1)
     }
 
     async fn ask_each<'a>(&'a self, inquiries: &mut Inquiries<'a>) {
@@ -177,14 +206,13 @@ impl<D: Database, P: Downstream> Search<'_, D, P> {
             motive,
             delay_bound: motive.delay_bound(self.present.map_or(Duration::ZERO, |it| it.1)),
         };
-        let patience = PATIENCE + self.uplink.round_trip();
-        let mut offer = peers.call(node, &inquiry, patience).await.ok()??;
+        let mut offer = peers.call(node, &inquiry, PATIENCE).await.ok()??;
         // An idle replica has no samples, so its barrier and its distance must speak for it.
         offer.is_quick &=
             motive != Motive::Delay || peers.host().now() - sent < inquiry.delay_bound;
         let is_fit = offer.has_room
             || (self.reason == Reason::Unfit
-                && peers.call(node, &IsFit, patience).await == Ok(true));
+                && peers.call(node, &IsFit, PATIENCE).await == Ok(true));
         let rank =
             Rank { can_resume: offer.can_resume, is_trusted: self.is_trusted(node), is_fit, offer };
         rank.will_do(self.reason).then_some(rank)

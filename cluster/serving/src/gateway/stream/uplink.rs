@@ -160,6 +160,11 @@ impl<D: Database> Uplink<D> {
         self.notes.lock().round_trip
     }
 
+    /// See [`Peers::usual_round_trip`]. No queue of a stream raises it, and between near nodes it is zero.
+    pub fn usual_round_trip(&self) -> Duration {
+        self.peers.usual_round_trip()
+    }
+
     /// Whether most replicas are silent, and no other answers. More likely than not they are well, and
     /// this node's clients would be served elsewhere.
     pub fn is_cut_off(&self) -> bool {
@@ -214,8 +219,11 @@ impl<D: Database> Uplink<D> {
             if is_served {
                 doubted_from = now + round_trip * ROUND_TRIPS_TO_FIRST_PONG;
             }
-            let is_cut_off = !is_served
+            // Asking keeps the links open, which a far gateway would need several round trips for.
+            let is_watching = !is_served || !self.usual_round_trip().is_zero();
+            let is_cut_off = is_watching
                 && self.are_most_silent()
+                && !is_served
                 && now >= doubted_from.max(self.confirmed() + CUT_OFF_AFTER);
             self.is_cut_off.store(is_cut_off && was_cut_off, SeqCst);
             was_cut_off = is_cut_off;

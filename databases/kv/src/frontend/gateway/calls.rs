@@ -159,7 +159,7 @@ impl Gateway {
         account: &Account,
         question: Q,
     ) -> Result<Q::Answer, Status> {
-        let deadline = self.host.now() + Q::PATIENCE;
+        let deadline = self.host.now() + Q::PATIENCE + self.travel_time();
         loop {
             match self.exchange(account, None, &question, deadline).await.outcome {
                 Err(why) if is_passing(&why) && self.pause_to_retry(deadline).await => {}

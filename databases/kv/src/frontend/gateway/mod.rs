@@ -86,6 +86,11 @@ impl Gateway {
         cut_offs
     }
 
+    /// What distance adds to a call's time.
+    fn travel_time(&self) -> Duration {
+        self.uplink.usual_round_trip() * ROUND_TRIPS_TO_MOVE
+    }
+
     /// Since a replica that was in touch with its shard last heard from here.
     pub fn time_unconfirmed(&self) -> Duration {
         self.host.now() - self.uplink.confirmed()

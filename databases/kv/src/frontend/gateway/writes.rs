@@ -101,7 +101,7 @@ impl Gateway {
         command: Command,
     ) -> Result<Reply, Status> {
         let client = user.unwrap_or(account.client_name());
-        let deadline = self.host.now() + Propose::PATIENCE;
+        let deadline = self.host.now() + Propose::PATIENCE + self.travel_time();
         let mut request = self.sessions.begin(&self.host, client);
         let mut question = Propose { command, id: EncodedWriteId(request.id.into_header()) };
         let (mut is_in_doubt, mut was_expired) = (false, false);

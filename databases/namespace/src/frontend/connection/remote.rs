@@ -20,7 +20,7 @@ use crate::frontend::WHOLE;
 use crate::frontend::gateway::{Inbox, Remote, Window};
 use crate::frontend::hangup::Hangup;
 use crate::frontend::hub::{Posted, Restrictions};
-use crate::frontend::isolation_check::patience;
+use crate::frontend::isolation_check::patience_max;
 use crate::frontend::missed::Missed;
 use crate::frontend::records::{Call, Caller, NO_READER, Pong, Renewal, put, up};
 use crate::model::Zxid;
@@ -328,8 +328,9 @@ impl Connection<'_, Remote> {
                 calls.pings_sent = std::mem::take(&mut calls.pings_unsent);
             }
             if std::mem::take(&mut calls.owes_renewal) {
-                let lapses =
-                    calls.heard + Remote::renewal_interval(self.timeout) + patience(self.timeout);
+                let lapses = calls.heard
+                    + Remote::renewal_interval(self.timeout)
+                    + patience_max(self.timeout);
                 outbox.owe(lapses, is_pinged, renewal(None));
             }
             if credit > 0 && outbox.put_control(stream, |it| put(it, up::CREDIT, channel, &credit))

@@ -287,7 +287,7 @@ impl Downstream for Frontend<Remote> {
         if uplink.is_cut_off() {
             self.hub.dismiss(Hangup::CutOff, |_| true);
         }
-        self.dismiss_the_unrenewed(uplink.confirmed());
+        self.dismiss_the_unrenewed(uplink.confirmed(), uplink.usual_round_trip());
 
         let channels = &mut *channels.lock();
         let (watches_heard, topics) =
@@ -326,6 +326,7 @@ impl Frontend<Remote> {
                     self.hub.hear_watched(inbox.map(|it| &it.notices), wire::decode_message(body)?);
                 }
                 down::DISMISSAL => self.hub.hear_dismissal(wire::decode_message(body)?),
+                down::GIVEN_UP => self.hub.hear_given_up(&wire::decode_message(body)?),
                 down::PROGRESS => self.hub.hear_progress(wire::decode_message(body)?),
                 down::GAP => {
                     self.host().mark("namespace.gateway_missed_changes");

@@ -157,6 +157,10 @@ impl Hub {
         });
     }
 
+    pub fn hear_given_up(&self, topic: &Topic) {
+        self.hub.with(|_, subscriptions| subscriptions.interrupt_holders(topic, Hangup::TooSlow));
+    }
+
     pub fn hear_dismissal(&self, Dismissal { zxid, session, why }: Dismissal) {
         self.hub.with(|rules, subscriptions| {
             if rules.by_session.get(&session).is_some_and(|(it, _)| it.epoch.since < zxid)

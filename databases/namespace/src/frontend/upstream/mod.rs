@@ -150,6 +150,13 @@ impl Responder for Stream {
         Ok(has_news || !self.outbox.lock().batch.is_empty())
     }
 
+    fn shed(&mut self, bytes_max: usize) -> Result<(), Broken> {
+        if self.outbox.give_up_floods(&self.frontend.hub, bytes_max)? {
+            self.frontend.host().mark("namespace.topic_given_up");
+        }
+        Ok(())
+    }
+
     fn seal(&mut self, batch: &mut Vec<u8>) -> Result<(), Broken> {
         self.queue.note_sealed();
         self.outbox.seal(&self.frontend.hub, batch)

@@ -12,7 +12,9 @@ use stratum_serving::hub::{self, Subscriptions, Topic};
 use stratum_serving::stream::{Broken, ByTurns};
 
 use super::channel::{Channel, METERED_BYTES_FULL};
-use crate::frontend::hub::{GATEWAY_LABEL, Hub, NoticeWriter, Rules, Subscribed, covers};
+use crate::frontend::hub::{
+    GATEWAY_LABEL, Hub, NoticeWriter, Rules, Subscribed, covers, heaviest_topics,
+};
 use crate::frontend::mailbox::Outcome;
 use crate::frontend::records::{NO_READER, down, put};
 use crate::model::Zxid;
@@ -20,6 +22,10 @@ use crate::model::Zxid;
 /// A gateway that has left so much unread loses its stream. A client whose watches bring megabytes at once
 /// is hung up on long before that.
 const UNREAD_BYTES_MAX: usize = 256 << 20;
+/// No topic is given up for a burst of fewer bytes, however narrow the link is.
+const FLOOD_BYTES_MIN: usize = 1 << 20;
+/// Topics are given up until they account for this share of the notices.
+const FLOOD_SHARE: f64 = 0.5;
 
 pub(in crate::frontend) struct Outbox {
     /// It wakes the stream's task for all other news too.
@@ -34,6 +40,9 @@ pub(in crate::frontend) struct Outbox {
 pub(super) struct Contents {
     pub batch: Vec<u8>,
     pub writer: NoticeWriter,
+    /// How much of the batch is notices, and how much was when topics were last given up.
+    notice_bytes: usize,
+    reviewed_bytes: usize,
     /// The batches that have been sealed have all up to here, and those before the last up to there.
     told_until: Zxid,
     pub sent_until: Zxid,
@@ -162,12 +171,39 @@ impl Outbox {
         (contents.batch.len() <= UNREAD_BYTES_MAX).then_some(()).ok_or(Broken)
     }
 
+    /// Ends the heaviest topics, if more than `bytes_max` of notices wait, and again for each quarter more.
+    /// Says whether it has ended any.
+    pub(super) fn give_up_floods(&self, hub: &Hub, bytes_max: usize) -> Result<bool, Broken> {
+        let (bytes_max, mut contents) = (bytes_max.max(FLOOD_BYTES_MIN), self.lock());
+        if contents.notice_bytes <= bytes_max.max(contents.reviewed_bytes / 4 * 5) {
+            return Ok(false);
+        }
+        contents.reviewed_bytes = contents.notice_bytes;
+        let heaviest = heaviest_topics(&contents.batch)?;
+        drop(contents);
+        hub.with_gateways(|_, _, subscriptions| {
+            let (contents, mut given_up) = (&mut *self.lock(), 0.0);
+            self.move_notices(contents)?;
+            for (topic, share) in heaviest {
+                if given_up < FLOOD_SHARE
+                    && subscriptions.unsubscribe(&self.notices, GATEWAY_LABEL, topic.clone())
+                {
+                    put(&mut contents.batch, down::GIVEN_UP, 0, &topic);
+                    given_up += share;
+                }
+            }
+            Ok(given_up > 0.0)
+        })
+    }
+
     fn move_notices(&self, contents: &mut Contents) -> Result<(), Broken> {
+        let before = contents.batch.len();
         while let Some((_, posted)) =
             self.notices.take_one(|_, _| true, |_| false).or(Err(Broken))?
         {
             contents.writer.put(&mut contents.batch, &posted);
         }
+        contents.notice_bytes += contents.batch.len() - before;
         Ok(())
     }
 
@@ -184,6 +220,7 @@ impl Outbox {
             *sent_until = std::mem::replace(told_until, zxid);
             put(batch, down::PROGRESS, 0, &zxid);
             std::mem::swap(batch, empty);
+            (contents.notice_bytes, contents.reviewed_bytes) = (0, 0);
             contents.admit_waiting();
             Ok(())
         })

@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use prost::Message;
 use smallvec::SmallVec;
 use stratum_access::{Keys, Permit};
-use stratum_serving::{PATIENCE, Served, Stamp, TurnNumber, last_hash_of_one_read};
+use stratum_serving::{Served, Stamp, TurnNumber, last_hash_of_one_read};
 use stratum_stack::{Dataset, DatasetId, Feature, View};
 use stratum_table_api::pb::{self, Code, Failure, Value};
 use stratum_table_api::shallow::RowsPage;
@@ -158,7 +158,7 @@ impl LookUp {
         mut entries: Option<Entries>,
     ) -> Result<RowsPage, Failure> {
         let (served, host) = (frontend.served.by(permit.account()), &frontend.host);
-        let (deadline, columns) = (host.now() + PATIENCE / 2, self.wanted.columns.clone());
+        let (deadline, columns) = (host.now() + served.patience() / 2, self.wanted.columns.clone());
         let limit = page_rows(self.wanted.limit as usize);
         while host.now() < deadline {
             let found = match entries.take() {

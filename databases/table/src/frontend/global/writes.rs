@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use stratum_layers::fencing::{Fence, ShardLocal};
-use stratum_serving::{PARTS_MAX, PATIENCE, Served, Transacted, Transacting};
+use stratum_serving::{PARTS_MAX, Served, Transacted, Transacting};
 use stratum_stack::FailureKind::{Outdated, OverBudget, Overloaded};
 use stratum_stack::{Answer, Attachments, DatasetId, Failure, Place, digest_of};
 
@@ -93,10 +93,11 @@ impl Tables {
         mut terms: Terms,
     ) -> Result<Transacted<Table>, Failure> {
         let (host, writes) = (self.0.host(), Vec::from_iter(writes.into_iter().map(Arc::new)));
-        let (deadline, mut pause) = (host.now() + PATIENCE / 2, Duration::ZERO);
+        let (deadline, mut pause) = (host.now() + self.0.patience() / 2, Duration::ZERO);
         loop {
             match self.try_once(&writes, &terms, pause.is_zero()).await {
-                Err(why) if why.kind == Outdated && host.now() >= deadline => {
+                // The first try has only guessed the claims, so its failure says nothing of other writes.
+                Err(why) if why.kind == Outdated && !pause.is_zero() && host.now() >= deadline => {
                     let why = "other writes keep changing these indexed rows or values; back off";
                     return Err(Overloaded.because(why));
                 }

@@ -1,5 +1,6 @@
 //! The peer network, on the simulator and on real sockets.
 
+mod distance;
 mod health;
 mod hedging;
 mod introductions;

@@ -24,7 +24,8 @@ def write(writer):
 
 
 def tables_shard():
-    return next((it for it in (cluster.status() or {"shards": []})["shards"] if it["id"] != "s1"), {})
+    code, status = cluster.http("GET", "/v1/status", timeout=15)
+    return status["shards"][-1] if code == 200 and status.get("shards") else {}
 
 
 for client in [in_background(write, number) for number in range(WRITERS)]:

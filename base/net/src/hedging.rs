@@ -22,6 +22,12 @@ impl Peers {
         self.time_until_late(node).is_some_and(|left| left.is_zero())
     }
 
+    /// For how long `node` has owed a pong, if it does. No overload stretches that.
+    pub fn pong_owed_for(&self, node: NodeId) -> Option<Duration> {
+        let since = self.existing_link(node)?.vitals.lock().pings.unanswered_since()?;
+        Some(self.host().now() - since)
+    }
+
     /// Has `node` pinged ever more seldom, until it is late. Any number of callers share the pings.
     pub async fn until_late(&self, node: NodeId) {
         if node == self.me() {

@@ -281,6 +281,70 @@ fn a_close_takes_effect_behind_large_reads_whose_client_has_left() {
 }
 
 #[test]
+fn a_gateway_that_is_short_of_cores_sends_its_clients_away_within_two_seconds_of_a_cut() {
+    simulate(async |cluster, _| {
+        let (sim, mut holder) = (&cluster.sim, holder(cluster, 30 * SECOND).await);
+        let starving = async {
+            loop {
+                sim.machine("g2").pause();
+                sim.sleep(SECOND * 9 / 100).await;
+                sim.machine("g2").resume();
+                sim.sleep(SECOND / 500).await;
+            }
+        };
+        let cutting = async {
+            keep_in_touch(cluster, &mut holder, 2).await;
+            for replica in REPLICAS {
+                sim.cut("g2", replica);
+                sim.cut(replica, "g2");
+            }
+            let cut = sim.elapsed();
+            assert_eq!(holder.next().await, None);
+            assert!(sim.elapsed() - cut < 2 * SECOND, "{:?}", sim.elapsed() - cut);
+        };
+        tokio::select! {
+            biased;
+            () = cutting => {}
+            () = starving => {}
+        }
+    });
+}
+
+#[test]
+fn a_watcher_that_outruns_the_link_is_hung_up_on_and_others_keep_their_watches() {
+    simulate(async |cluster, mut direct| {
+        let path = format!("/w/{}", "x".repeat(20_000));
+        for path in ["/w", &path, "/quiet"] {
+            direct.ok(create(path, PERSISTENT)).await;
+        }
+        let (mut watcher, mut other) = (cluster.client(2).await, cluster.client(2).await);
+        watcher.ok(watch_recursively("/w")).await;
+        other.ok(watch_recursively("/quiet")).await;
+        narrow(cluster, 16 * MEGABIT);
+        let (writing, asking) = (
+            async {
+                for _ in 0..60 {
+                    direct.ok(multi(MULTI, vec![set(&path, ""); 20])).await;
+                    cluster.sim.sleep(SECOND / 20).await;
+                }
+            },
+            async {
+                for _ in 0..20 {
+                    let asked = cluster.sim.elapsed();
+                    other.ok(exists("/")).await;
+                    assert!(cluster.sim.elapsed() - asked < 2 * SECOND);
+                    cluster.sim.sleep(SECOND / 5).await;
+                }
+            },
+        );
+        futures::join!(writing, asking, async { while watcher.next().await.is_some() {} });
+        direct.ok(set("/quiet", "")).await;
+        assert!(other.next().await.is_some());
+        assert_eq!((cluster.sim.marked("namespace.topic_given_up"), moves(cluster)), (1, 0));
+    });
+}
+
+#[test]
 fn a_multi_under_long_acls_disconnects_nobody_but_its_watcher() {
     simulate(async |cluster, mut direct| {
         let user = |number| Grant {

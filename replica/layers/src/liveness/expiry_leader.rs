@@ -18,6 +18,7 @@ use tokio::sync::Notify;
 
 use super::clock::{Clock, Delay, OUTAGE};
 use super::report::{Attributed, Receipt};
+use super::silences::Checkpoints;
 use super::{Header, Key, Liveness, State, Term};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
@@ -35,6 +36,10 @@ struct Patience {
 const LOG_LEADER_PATIENCE: Patience = Patience { time: Duration::from_millis(500), rounds: 1 };
 /// A report waits for two barriers and an expiry at most.
 const FOLLOWER_PATIENCE: Patience = Patience { time: Duration::from_millis(1200), rounds: 3 };
+
+/// A replica that reaches the log and few of its peers may be the last one alive. If it keeps being deposed
+/// it is not, so its patience doubles, until it outlasts the longest session.
+const DOUBLINGS_MAX: u32 = 6;
 
 type Reply = Box<dyn FnOnce(&Receipt) + Send>;
 
@@ -58,7 +63,7 @@ impl Liveness {
             {
                 let _serving = self.take_reports();
                 self.preside(over + 1).await;
-                self.state.lock().was_deposed = true;
+                self.note_deposal();
                 // Their senders then turn to the next leader at once.
                 self.pending_reports.waiting.lock().clear();
             }
@@ -71,11 +76,11 @@ impl Liveness {
     /// expire. Nor would it under a leader that keeps restarting, so one that has names another.
     async fn claim(&self) -> Option<(u64, NodeId, usize)> {
         let (me, members) = (self.context.me(), self.context.log().members());
-        let (term, inherited_term, was_deposed) = {
+        let (term, inherited_term, deposals) = {
             let mut state = self.state.lock();
-            state.was_deposed &= members.leader == me;
+            state.deposals *= u32::from(members.leader == me);
             let inherited_term = state.inherited_term.filter(|_| !state.deadlines.is_empty())?;
-            (state.term.clone(), inherited_term, state.was_deposed)
+            (state.term.clone(), inherited_term, state.deposals)
         };
         if self.context.is_stepped_down() || self.context.is_unaudited() {
             None
@@ -87,7 +92,10 @@ impl Liveness {
             Some((term.number, me, 1))
         } else if members.leader == me {
             // A log with no sequencer has two leaders while the link between them is cut.
-            let patience = if was_deposed { FOLLOWER_PATIENCE } else { LOG_LEADER_PATIENCE };
+            let mut patience = if deposals > 0 { FOLLOWER_PATIENCE } else { LOG_LEADER_PATIENCE };
+            if deposals > 1 && self.are_most_down() {
+                patience.time *= 1 << (deposals - 1).min(DOUBLINGS_MAX);
+            }
             self.has_lost(patience, &term).await.then_some((term.number, me, 1))
         } else {
             let should_claim =
@@ -115,11 +123,22 @@ impl Liveness {
         false
     }
 
+    fn note_deposal(&self) {
+        let is_alone = self.are_most_down();
+        let deposals = &mut self.state.lock().deposals;
+        *deposals = if is_alone { *deposals + 1 } else { 1 };
+    }
+
+    fn are_most_down(&self) -> bool {
+        let nodes = self.context.log().members().replicas;
+        nodes.iter().filter(|&&it| self.is_down(it)).count() > nodes.len() / 2
+    }
+
     pub(super) fn is_down(&self, node: NodeId) -> bool {
         self.context.peers().health(node).is_down()
     }
 
-    fn holds(&self, header: &Header) -> impl Future<Output = bool> + Send + use<> {
+    pub(super) fn holds(&self, header: &Header) -> impl Future<Output = bool> + Send + use<> {
         let (host, proposing) = (self.context.host().clone(), self.context.propose(header));
         async move {
             let outcome = host.timeout(OUTAGE, proposing).await;
@@ -165,10 +184,15 @@ impl Liveness {
         let host = self.context.host();
         // The last leader may have confirmed any renewal.
         self.state.lock().deadlines.clock.note_failure(true);
+        self.state.lock().deadlines.shorten_marked(host.now());
+        let mut checkpoints = Checkpoints::default();
         // A barrier may pass while nothing can commit. So an expiry with no keys is tried first.
         let (mut probe, mut commits_work) = (None::<BoxFuture<bool>>, false);
         loop {
             let waiting = take(&mut *self.pending_reports.waiting.lock());
+            if !self.commit_renewals_of_marked().await {
+                return;
+            }
             let position = self.barrier().await;
             if self.state.lock().term.number != term {
                 return;
@@ -183,6 +207,9 @@ impl Liveness {
             self.renew_for_lost_reporters();
             let mut pause = CHECK_INTERVAL;
             if let Some(as_of) = position.filter(|_| is_serving && probe.is_none()) {
+                if !self.checkpoint_if_due(term, &mut checkpoints).await {
+                    return;
+                }
                 let overdue = self.state.lock().deadlines.overdue(host.now());
                 commits_work &= !overdue.is_empty();
                 if commits_work {

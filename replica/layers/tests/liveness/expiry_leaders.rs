@@ -71,6 +71,20 @@ fn an_expiry_leader_that_is_cut_from_the_others_after_a_slow_spell_is_replaced_i
     });
 }
 
+/// So it is on an outside log, where such a replica takes itself for the log's leader.
+#[test]
+fn a_replica_that_reaches_the_log_and_no_peer_does_not_keep_the_dead_alive() {
+    with_client(async |sim, shard| {
+        send(&shard, 2, Start { id: 8, timeout: TIMEOUT }).await;
+        for other in ["n2", "n3", "n4", "n5"] {
+            sim.cut("n1", other);
+            sim.cut(other, "n1");
+        }
+        ping(sim, &shard, 3, 40).await;
+        assert_eq!((rings(&shard, 3, 8).len(), expiries(&shard, 3)), (1, 0));
+    });
+}
+
 #[test]
 fn an_expiry_leader_that_keeps_restarting_passes_its_work_on() {
     with_client(async |sim, mut shard| {

@@ -30,6 +30,10 @@ const TICKS_A_SECOND: u64 = 10;
 const TICKS_TO_CLOSE_IDLE: u32 = 100;
 /// A gateway that needs a replica is cut off if most are silent, and no beat was confirmed for this long.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
+/// On a busy node, peers take seconds to be found silent. So after these ticks with no confirmation it pings all
+/// replicas, and after those it is also cut off if none has answered for [`CUT_OFF_AFTER`].
+const TICKS_TO_PING_ALL: u32 = 4;
+const TICKS_TO_CUT_OFF: u32 = 12;
 /// A peer passes for silent until the first pong on a new connection, which takes so many round trips.
 const ROUND_TRIPS_TO_FIRST_PONG: u32 = 5;
 /// A gateway that has been idle does not know the round trip, and waits this long.
@@ -84,6 +88,8 @@ struct Notes {
     round_trip: Duration,
     /// As of the last tick, it has a stream that it need not leave.
     is_served: bool,
+    /// In that tick another node has sent it something.
+    hears_another: bool,
     failed_openings: u32,
     shunned_until: BTreeMap<NodeId, Instant>,
 }
@@ -211,11 +217,12 @@ impl<D: Database> Uplink<D> {
     async fn tick_until_idle(&self, downstream: &impl Downstream) {
         let (mut idle_ticks, mut was_cut_off) = (0, false);
         let mut doubted_from = self.host().now() + FIRST_PONG_WAIT;
+        let (mut confirmed, mut unconfirmed_ticks) = (self.confirmed(), 0);
         while idle_ticks < TICKS_TO_CLOSE_IDLE {
             self.host().tick(TICK).await;
             let now = self.host().now();
             self.outbox.lock().forget_lapsed_debts(now);
-            let Notes { is_served, round_trip, .. } = *self.notes.lock();
+            let Notes { is_served, hears_another, round_trip, .. } = *self.notes.lock();
             if is_served {
                 doubted_from = now + round_trip * ROUND_TRIPS_TO_FIRST_PONG;
             }
@@ -225,6 +232,13 @@ impl<D: Database> Uplink<D> {
                 && self.are_most_silent()
                 && !is_served
                 && now >= doubted_from.max(self.confirmed() + CUT_OFF_AFTER);
+            let has_news = std::mem::replace(&mut confirmed, self.confirmed()) != confirmed;
+            unconfirmed_ticks = if has_news { 0 } else { unconfirmed_ticks + 1 };
+            let is_deserted = unconfirmed_ticks >= TICKS_TO_PING_ALL
+                && !(is_served && hears_another)
+                && self.do_all_owe_pongs(unconfirmed_ticks, round_trip)
+                && (is_served || now >= doubted_from);
+            let is_cut_off = is_cut_off || is_deserted;
             self.is_cut_off.store(is_cut_off && was_cut_off, SeqCst);
             was_cut_off = is_cut_off;
             idle_ticks = if downstream.tick() { 0 } else { idle_ticks + 1 };
@@ -236,6 +250,20 @@ impl<D: Database> Uplink<D> {
     fn are_most_silent(&self) -> bool {
         let all = self.served.replicas_by_preference(self.shard);
         all.iter().filter(|&&it| self.peers.health(it) == Health::Silent).count() > all.len() / 2
+    }
+
+    /// Pings them once in each spell without a confirmation.
+    fn do_all_owe_pongs(&self, unconfirmed_ticks: u32, round_trip: Duration) -> bool {
+        let (peers, all) = (&self.peers, self.served.replicas_by_preference(self.shard));
+        let may_answer = |it: &NodeId| *it != peers.me() && peers.health(*it) != Health::Gone;
+        let others = Vec::from_iter(all.iter().copied().filter(may_answer));
+        if unconfirmed_ticks == TICKS_TO_PING_ALL {
+            others.iter().for_each(|&it| peers.probe(it));
+        }
+        let wait = CUT_OFF_AFTER + round_trip * ROUND_TRIPS_TO_FIRST_PONG;
+        unconfirmed_ticks >= TICKS_TO_CUT_OFF
+            && others.len() > all.len() / 2
+            && others.iter().all(|&it| peers.pong_owed_for(it) >= Some(wait))
     }
 
     async fn keep_streaming(&self, downstream: &impl Downstream) {
@@ -380,6 +408,7 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
         self.owes_beat = true;
         let notes = &mut *uplink.notes.lock();
         (notes.round_trip, notes.is_served) = (round_trip, self.state.need().is_none());
+        notes.hears_another = !is_quiet && replica != uplink.node();
     }
 
     fn review_preference(&mut self) {

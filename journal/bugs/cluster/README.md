@@ -60,3 +60,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A replica's catch-up passed for load, and split a shard](catch-up-passed-for-load.md)
 - [A drain that could not fit waited for ever](drain-that-could-not-fit.md)
 - [A stopping node went by sleeps, and dropped the answers to what it had forwarded](stopping-went-by-sleeps.md)
+- [Waits between nodes ignored their distance](waits-ignored-distance.md)

@@ -89,3 +89,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A far gateway found no replica](far-gateway-found-no-replica.md)
 - [A close behind large reads kept their memory for good](close-behind-large-reads-leaked.md)
 - [One multi under long ACLs disconnected all of a gateway's clients](one-multi-broke-the-stream.md)
+- [Two floods on a narrow link ended live leases](queues-passed-for-distance.md)
+- [One watcher's events stopped all calls at its gateway](one-watcher-stalled-its-gateway.md)
+- [A far gateway disconnected short sessions whenever its replica died](far-gateway-dropped-sessions-at-a-move.md)
+- [A busy node kept its clients for seconds after it was cut off](busy-gateway-kept-clients-after-a-cut.md)

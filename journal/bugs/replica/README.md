@@ -71,3 +71,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A query's bug ended nodes, or condemned sound stores](query-stopped-replicas.md)
 - [An idle watch's cursor was two seconds old when it was sent](idle-cursor-was-old.md)
 - [With a log on etcd and most replicas dead, writes bore the time of the deaths](writes-bore-the-time-of-an-outage.md)
+- [Frequent failovers kept a dead lease alive for ever](frequent-outages-kept-the-dead-alive.md)

@@ -14,8 +14,9 @@ and each new term gives every timeout anew.
 While the expiry leader looks down, a report also goes by way of the other replicas, and a receipt that comes so counts as hearing the leader. A deposed leader drops the
 reports that wait at it. If it still takes itself for the log's leader, it has a follower's patience, since on a slow log a receipt takes longer than a leader's.
 
-## What is left
-A replica that reaches an outside log and none of its peers can still depose the leader again and again. That is reasoned, and was not run.
+## A replica that reaches no peer
+One that reached an outside log and none of its peers still deposed the leader again and again. It cannot just give up, since it may be the last one alive. So its patience doubles each time that it is deposed, up to 77 s.
+If the others then die, it takes over that much later. `a_replica_that_reaches_the_log_and_no_peer_does_not_keep_the_dead_alive` shows it in the simulator.
 
 ## Cost
 During a cut, each report is sent once for each other replica. The request is new, so replicas of a3b352b3 pass nothing on.

@@ -65,6 +65,6 @@ One gateway and five replicas on four crowded cores, twice each in turn. The new
 | 1 MB of an etcd list | 2.9 and 3.3 ms; 3.5 and 5.0 | 3.2 and 4.2 ms; 4.3 and 5.3 |
 
 ## What is left
-- A batch of notices is not cut by client. Replies wait behind it, though pings do not. Its watchers are hung up on once it weighs 4 MB for them, and the stream ends if 256 MB wait.
+- A batch of notices is not cut by client. Replies wait behind it, though pings do not. [Topics that outrun the link are given up](../../bugs/databases/one-watcher-stalled-its-gateway.md).
 - Nothing passes a stream's opening, and etcd's has all of the gateway's topics.
 - The replica cannot refuse a subscription. Those of its gateways count in its budget, so it refuses other work sooner.

@@ -1,10 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""A gateway that is 300 ms from the replicas disconnects its idle sessions of 6 s when its replica is killed.
-
-I1a: "A ZooKeeper gateway's clients stay connected when its replica fails. Only one in doubt is cut." F52 allows a round trip of 1.4 s.
-
-A move takes about seven round trips until its first beat is confirmed. `patience` (databases/namespace/src/frontend/isolation_check.rs) gives such a session 2 s
-whatever the round trip. The session survives by reconnecting. A move should take fewer round trips (dial while asking), or the guide should give the limit.
+"""A gateway that is 300 ms from the replicas must keep its idle sessions of 6 s connected when its replica is killed.
 
 CONTROL=1 has a round trip of 50 ms.
 """

@@ -1,17 +1,10 @@
 #!/usr/bin/env -S python3 -B
-"""On a narrow link, one client's large reads and writes through both ports of a gateway end other clients' leases, and disconnect their sessions.
+"""On a narrow link, one client's large reads and writes through both ports of a gateway must cost no other client its lease or its connection.
 
 A gateway has 8 Mbit/s to the replicas. One client reads and writes values of about 1 MB through its etcd and ZooKeeper ports. Others renew leases of 2 and 3 s at a third
 of their TTL, and ping sessions of 4 and 6 s. There is no fault.
 
-G20, F22: no one client holds others up, and overload costs no session. A lease that is renewed in time lasts.
-
-The cause, as read: `Window::acknowledge` (cluster/serving/src/gateway/stream/window.rs) takes any probe with up to 128 KiB in flight for a sample of the
-round trip, though it waited behind those, behind the other stream, and behind the opposite direction's window. The target is 1.5 times that, so each queue
-raises the other's. Sockets hold 0.4 to 1.3 MB where the link's round trip is nothing, and renewals wait behind that both ways. The round trip should be
-one that no queue can raise, such as the least of the stream's life, and the window should be able to fall below 128 KiB.
-
-CONTROL=1 leaves the reads out. RATE sets the link, and CONGESTION the kernel's algorithm (it fails with bbr and reno).
+CONTROL=1 leaves the reads out. RATE sets the link, and CONGESTION the kernel's algorithm.
 """
 import contextlib
 import os

@@ -1,15 +1,8 @@
 #!/usr/bin/env -S python3 -B
-"""One client's recursive watch stops every call and every new session at its gateway, for far longer than the changes last.
+"""One client's recursive watch, whose events outrun the link, must not stop other clients' calls or new sessions at its gateway.
 
 A gateway has 16 Mbit/s to the replicas. One client watches /w there. A writer at another node sets a long path under /w 4,000 times a second for 8 s.
 Another client of the gateway only asks whether / exists, and a third opens sessions. There is no fault.
-
-G20: "No one client stops a shard or holds others up." The stream's own rule is that "clients take turns".
-
-Notices do not. While the link is full `Outbox::encode_notices` (databases/namespace/src/frontend/upstream/outbox.rs) adds them to the next batch, up to
-256 MiB, and replies and handshakes are in that batch or behind it. So each batch is larger than the last. The gateway hangs up on the watcher only once a whole
-batch has come, and by then the replica has sealed the next, for a watcher that is gone. Pongs pass, so the gateway looks sound and never moves.
-The replica should give up a topic whose notices outrun the link (and the gateway hang up on its watchers), so that others wait for a second or two at most.
 
 CONTROL=1 leaves the watch out. RATE and CHANGES set the link and the changes a second.
 """

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use stratum_host::Instant;
-use stratum_stack::{Fault, Feature, LayerTxn, View};
+use stratum_stack::{Fault, Feature, LayerTxn, Read, View};
 use stratum_types::wire;
 
 use super::clock::Reading;

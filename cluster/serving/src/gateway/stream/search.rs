@@ -6,6 +6,7 @@
 //! A far gateway that has lost its replica cannot spare those round trips. It asks all at once, and dials
 //! each meanwhile.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::Duration;
@@ -31,6 +32,8 @@ const HEAD_START: Duration = Duration::from_millis(300);
 const OFFER_ROUND_TRIPS: u32 = 2;
 /// To connect, for TLS, for the handshake, and to be accepted.
 const DIAL_ROUND_TRIPS: u32 = 5;
+/// In a race, later offers are awaited for this part of a round trip.
+const GRACES_A_ROUND_TRIP: u32 = 2;
 /// After it has asked all: if it has no replica, and if it has one in trouble, as the others then may be.
 const PAUSE_WHEN_LOST: Duration = Duration::from_millis(40);
 const PAUSE_WHEN_UNFIT: Duration = Duration::from_millis(120);
@@ -127,21 +130,23 @@ impl<D: Database, P: Downstream> Search<'_, D, P> {
         }
     }
 
-    /// Takes the first offer that lacks nothing, or else the best of those that come soon after the first.
+    /// Takes the best of the offers that come soon after the first. Of equal ones it takes the one that it
+    /// would have asked first, or it would soon move again.
     async fn race(&self) -> Option<Successor> {
-        let enter = async |node| {
+        let enter = async |(place, node)| {
             let (rank, pipe) = join(self.ask(node), self.dial(node)).await;
-            Some((rank?, (node, pipe?)))
+            Some(((rank?, Reverse(place)), (node, pipe?)))
         };
-        let mut entrants =
-            FuturesUnordered::from_iter(self.candidates().await.into_iter().map(enter));
-        let (host, mut best) = (self.uplink.host(), None::<(Rank, Successor)>);
+        let candidates = self.candidates().await.into_iter().enumerate();
+        let mut entrants = FuturesUnordered::from_iter(candidates.map(enter));
+        let (host, mut best) = (self.uplink.host(), None::<(_, Successor)>);
         let mut deadline = host.now() + self.wait(DIAL_ROUND_TRIPS);
-        while best.as_ref().is_none_or(|it| it.0 != Rank::BEST)
+        while best.as_ref().is_none_or(|it| it.0 != (Rank::BEST, Reverse(0)))
             && let Ok(Some(entrant)) = host.timeout_at(deadline, entrants.next()).await
         {
             if entrant.as_ref().map(|it| it.0) > best.as_ref().map(|it| it.0) {
-                (best, deadline) = (entrant, deadline.min(host.now() + HEAD_START));
+                let grace = self.uplink.usual_round_trip() / GRACES_A_ROUND_TRIP;
+                (best, deadline) = (entrant, deadline.min(host.now() + grace));
             }
         }
         best.map(|it| it.1)

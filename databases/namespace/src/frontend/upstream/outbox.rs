@@ -24,7 +24,7 @@ use crate::model::Zxid;
 const UNREAD_BYTES_MAX: usize = 256 << 20;
 /// No topic is given up for a burst of fewer bytes, however narrow the link is.
 const FLOOD_BYTES_MIN: usize = 1 << 20;
-/// Topics are given up until they account for this share of the notices.
+/// Topics are given up until they account for this share of the notices, and so is each that has it alone.
 const FLOOD_SHARE: f64 = 0.5;
 
 pub(in crate::frontend) struct Outbox {
@@ -40,7 +40,7 @@ pub(in crate::frontend) struct Outbox {
 pub(super) struct Contents {
     pub batch: Vec<u8>,
     pub writer: NoticeWriter,
-    /// How much of the batch is notices, and how much was when topics were last given up.
+    /// How much of the batch is notices, and how much was at the last look for floods.
     notice_bytes: usize,
     reviewed_bytes: usize,
     /// The batches that have been sealed have all up to here, and those before the last up to there.
@@ -171,21 +171,25 @@ impl Outbox {
         (contents.batch.len() <= UNREAD_BYTES_MAX).then_some(()).ok_or(Broken)
     }
 
-    /// Ends the heaviest topics, if more than `bytes_max` of notices wait, and again for each quarter more.
+    /// Once more than `bytes_max` of notices wait, it ends the heaviest topics for each quarter more.
     /// Says whether it has ended any.
     pub(super) fn give_up_floods(&self, hub: &Hub, bytes_max: usize) -> Result<bool, Broken> {
         let (bytes_max, mut contents) = (bytes_max.max(FLOOD_BYTES_MIN), self.lock());
         if contents.notice_bytes <= bytes_max.max(contents.reviewed_bytes / 4 * 5) {
             return Ok(false);
         }
-        contents.reviewed_bytes = contents.notice_bytes;
+        let bytes = contents.notice_bytes;
+        // What has come is sent in any case, so nothing is gained unless more keeps coming.
+        if std::mem::replace(&mut contents.reviewed_bytes, bytes) == 0 {
+            return Ok(false);
+        }
         let heaviest = heaviest_topics(&contents.batch)?;
         drop(contents);
         hub.with_gateways(|_, _, subscriptions| {
             let (contents, mut given_up) = (&mut *self.lock(), 0.0);
             self.move_notices(contents)?;
             for (topic, share) in heaviest {
-                if given_up < FLOOD_SHARE
+                if (given_up < FLOOD_SHARE || share >= FLOOD_SHARE)
                     && subscriptions.unsubscribe(&self.notices, GATEWAY_LABEL, topic.clone())
                 {
                     put(&mut contents.batch, down::GIVEN_UP, 0, &topic);

@@ -7,6 +7,7 @@
 mod calls;
 mod dial;
 mod distrust;
+mod distance;
 mod duplicate_id;
 mod flush;
 mod frame;

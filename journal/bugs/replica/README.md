@@ -72,3 +72,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [An idle watch's cursor was two seconds old when it was sent](idle-cursor-was-old.md)
 - [With a log on etcd and most replicas dead, writes bore the time of the deaths](writes-bore-the-time-of-an-outage.md)
 - [`verify` said ok though a disk was not read](verify-passed-an-unread-disk.md)
+- [Frequent failovers kept a dead lease alive for ever](frequent-outages-kept-the-dead-alive.md)

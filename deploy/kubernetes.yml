@@ -113,8 +113,16 @@ spec:
             - name: SECRET
               valueFrom:
                 secretKeyRef: {name: secret, key: secret}
-          readinessProbe:
+          # A new pod is not ready until this has passed once, so an update waits until the next one may stop.
+          startupProbe:
             httpGet: {path: /healthz, port: 7010}
+            periodSeconds: 2
+            timeoutSeconds: 2
+            # It must never restart a node that waits or catches up.
+            failureThreshold: 1000000000
+          # From then on it keeps its clients while it serves any of its shards.
+          readinessProbe:
+            httpGet: {path: /readyz, port: 7010}
             periodSeconds: 2
             timeoutSeconds: 2
           # There is no liveness probe, since a restart does not help a node that waits or catches up.

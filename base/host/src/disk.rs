@@ -47,6 +47,11 @@ pub trait Disk: Send + Sync {
 
     fn space(&self) -> io::Result<DiskSpace>;
 
+    /// Tells the other nodes on this file system of this one's demand, and returns the sum of theirs.
+    fn exchange_demand(&self, _own: DiskDemand) -> DiskDemand {
+        DiskDemand::default()
+    }
+
     /// The whole of a small file, or `None` if there is no such file.
     fn read_whole(&self, path: &Path) -> io::Result<Option<Vec<u8>>> {
         let file = match self.open(path) {
@@ -87,6 +92,19 @@ impl DiskSpace {
     pub fn exhausted() -> io::Error {
         rustix::io::Errno::NOSPC.into()
     }
+}
+
+/// What nodes will yet do to a disk, even if they take no further write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiskDemand {
+    /// For flushes, and for stores that are arriving.
+    pub owed_bytes: u64,
+    /// Needed for as long as a compaction lasts, and not yet written.
+    pub compaction_bytes: u64,
+    /// Written by compactions under way, which will free about as much.
+    pub transient_bytes: u64,
+    /// How many whole stores are being rewritten for want of room.
+    pub rewrites: u64,
 }
 
 pub trait File: Send + Sync {

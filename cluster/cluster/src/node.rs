@@ -177,6 +177,7 @@ impl Node {
             self.measure_loads(),
             self.track_usage(),
             self.disk_budget().run(self.peers()),
+            self.disk_budget().guard_reserve_for(self.peers(), || self.coordination_groups()),
             self.share_logical_time(),
             self.host_shards(),
             self.watch_for_stalls(),

@@ -8,10 +8,12 @@
 //! If the asking node dies after step 1, the leader of the dataset's first shard does the rest. The
 //! name is freed last, so no node says that a dataset is gone while some shard still serves it.
 
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
+use stratum_layers::transactions::Transactions;
 use stratum_stack::{
     Configurable, Configuration, Database, Dataset, DatasetId, DueConfiguration, Era, Failure,
     FailureKind, Feature, Handle, Notes, Tag, View,
@@ -31,6 +33,9 @@ const RENEWAL_GAP_MS: u64 = 1000;
 const SETTLE_INTERVAL: Duration = Duration::from_secs(2);
 /// How often it looks for a shard that has gone back. That refuses some writes meanwhile.
 const DUE_INTERVAL: Duration = Duration::from_millis(500);
+/// No transaction whose shards serve holds a partition for longer.
+const STUCK_AFTER: Duration = crate::PATIENCE.saturating_mul(2);
+const STUCK_INTERVAL: Duration = Duration::from_millis(100);
 /// Settings are part of the map, which every node holds.
 const SETTINGS_BYTES_MAX: usize = 16 << 10;
 
@@ -294,7 +299,31 @@ impl<D: Configurable> Job<D> for OnSlice<Configuration> {
     type Output = Covered<()>;
 
     async fn run(&self, served: &Served<D>, replica: &Handle<D>) -> Result<Covered<()>, Failure> {
-        let kept = replica.configure(self.slice.dataset, self.job.clone()).await?;
+        let dataset = self.slice.dataset;
+        let is_stuck = || {
+            let layer = replica.layer::<Transactions>().filter(|_| !self.job.is_dropped);
+            layer.is_some_and(|it| it.longest_hold_in(dataset) >= STUCK_AFTER)
+        };
+        let until_stuck = async |wanted| {
+            while is_stuck() != wanted {
+                served.host().sleep(STUCK_INTERVAL).await;
+            }
+        };
+        let read = move |view: &View| view.configuration(dataset);
+        // Each try keeps new transactions out, which cannot end a hold that waits for another shard.
+        let kept = loop {
+            let mut configuring = pin!(replica.configure(dataset, self.job.clone()));
+            tokio::select! {
+                biased;
+                () = until_stuck(true) => {}
+                kept = &mut configuring => break kept?,
+            }
+            if served.read_view(replica, replica.read_stale()?, read).await? >= self.job {
+                break configuring.await?;
+            }
+            served.host().mark("serving.change_awaits_stuck_hold");
+            until_stuck(false).await;
+        };
         served.host().mark("serving.shard_configured");
         Ok(Covered { last_hash: self.part_within(kept)?.last_hash, output: () })
     }

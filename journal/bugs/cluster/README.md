@@ -60,3 +60,8 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A replica's catch-up passed for load, and split a shard](catch-up-passed-for-load.md)
 - [A drain that could not fit waited for ever](drain-that-could-not-fit.md)
 - [A stopping node went by sleeps, and dropped the answers to what it had forwarded](stopping-went-by-sleeps.md)
+- [A bare log weighed nothing, and its repair filled one disk after another](bare-log-weighed-nothing.md)
+- [A table filled a minority of its own disks, which were most of the MetaStore's](table-took-the-meta-stores-room.md)
+- [The lead went to a replica that was far behind](lead-went-to-a-replica-far-behind.md)
+- [One probe answered two questions, and one shard emptied the Service](one-probe-for-two-questions.md)
+- [A split's child counted as down before its fork](child-was-down-before-its-fork.md)

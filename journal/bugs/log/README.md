@@ -26,3 +26,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A seal waited for a server that was up, and had damaged records](seal-awaited-a-damaged-server.md)
 - [Every read was refused between nodes that were over 0.7 s apart](far-nodes-refused-all-reads.md)
 - [A log whose servers all went back to before a seal gave positions out again](all-servers-back-before-a-trimmed-seal.md)
+- [Large packets that were lost on the way to the sequencer stopped writes](large-packets-lost-on-the-way-in.md)

@@ -71,3 +71,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A query's bug ended nodes, or condemned sound stores](query-stopped-replicas.md)
 - [An idle watch's cursor was two seconds old when it was sent](idle-cursor-was-old.md)
 - [With a log on etcd and most replicas dead, writes bore the time of the deaths](writes-bore-the-time-of-an-outage.md)
+- [Nodes that shared a disk each promised all of its room](nodes-promised-one-disk-several-times.md)
+- [Other parts' answers took a full shard down](other-parts-answers-filled-a-full-shard.md)
+- [A change of settings that could not end kept a table closed](waiting-change-closed-a-table.md)
+- [Holds that followed each other starved expiry](holds-starved-expiry.md)

@@ -140,6 +140,13 @@ impl Service for Reclaim {
             if !(is_worthwhile || is_needed && self.is_possible().await) {
                 continue;
             }
+            let rewrite = match is_worthwhile || wants_rewriting {
+                true => None,
+                false => match self.context.quota().budget().begin_rewrite().await {
+                    None => continue,
+                    turn => turn,
+                },
+            };
             let began = host.now();
             (deletions_reclaimed, wants_rewriting) = (deletions, false);
             self.freed.fetch_sub(freed, Relaxed);
@@ -156,6 +163,7 @@ impl Service for Reclaim {
                 Err(fault) => self.context.report(fault),
             }
             self.is_at_work.store(false, Relaxed);
+            drop(rewrite);
             // A steady trickle of deletions must not keep the disk busy all the time.
             if !is_worthwhile {
                 let _ = host.timeout(host.now() - began, self.asked.notified()).await;

@@ -196,6 +196,10 @@ features! {
         AuditsAreScheduled,
         /// A replica reports the writes that it has proposed, and a shard's load is their sum.
         LoadByProposers,
+        /// A node reports the size of a bare log, and may have its shards refuse data to keep its reserve for another group.
+        NodesGuardTheirDisks,
+        /// A row whose time ends while a transaction holds it goes in the entry that ends the hold.
+        HoldsEndWithExpiries,
     }
 }
 

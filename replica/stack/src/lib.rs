@@ -78,7 +78,8 @@ pub use service::Service;
 pub use sharded::{Sharded, Sharding};
 pub use skip::Skip;
 pub use space::{
-    Claim, DiskBudget, DiskQuota, Freed, Headroom, Priority, QuotaGroups, Shortfall, mebibytes,
+    Claim, DiskBudget, DiskQuota, Freed, Headroom, Priority, QuotaGroups, Rewrite, Shortfall,
+    mebibytes,
 };
 pub use stack::{Parts, Stack};
 pub use state::{

@@ -98,7 +98,7 @@ impl Readiness {
         // A replica that has just started finds this out only when it reads the log.
         let has_log =
             unless_so(applied < log.trimmed, "its replica is behind the log's trim point");
-        let is_far_behind = lag >= READS_LAG_MAX && applied < log.committed;
+        let is_far_behind = is_far_behind(lag) && applied < log.committed;
         let keeps_up = unless_so(is_far_behind, "its replica is far behind");
         let is_prompt = unless_so(!is_prompt(lag, || leads), "its replica is behind");
         let in_touch = unless_so(replica.is_cut_off, "it hears too few of the log's servers");
@@ -126,6 +126,10 @@ impl Readiness {
 /// The leader is never passed by: if it is behind, the shard is overloaded, and no other will help.
 pub(crate) fn is_prompt(lag: Duration, leads: impl FnOnce() -> bool) -> bool {
     lag < CALLS_LAG_MAX || leads()
+}
+
+pub(crate) fn is_far_behind(lag: Duration) -> bool {
+    lag >= READS_LAG_MAX
 }
 
 fn all<const N: usize>(conditions: [&Ability; N]) -> Ability {

@@ -53,7 +53,7 @@ pub struct Config {
     pub bind: Option<IpAddr>,
     /// The first of the node's ports.
     pub port: u16,
-    /// Where anyone may ask for `/healthz`, without TLS.
+    /// Where anyone may ask for `/healthz` and `/readyz`, without TLS.
     pub health_port: Option<NonZeroU16>,
     /// What the node fails together with. No zone, and then no rack, is given a majority of a log
     /// where that can be avoided.

@@ -27,6 +27,7 @@ pub(super) const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf
 pub(super) fn routes(node: Node, config: &Config, threads: &Host) -> Router {
     Router::new()
         .route("/healthz", shared(threads, get(health)))
+        .route("/readyz", shared(threads, get(readiness)))
         .route("/metrics", shared(threads, get(metrics)))
         .route("/v1/status", shared(threads, get(status)))
         .route("/v1/history", shared(threads, get(history)))
@@ -173,6 +174,10 @@ pub(super) fn reply<T>(result: Result<T, AdminError>) -> Reply<T> {
 
 async fn health(State(node): State<Node>) -> Result<&'static str, Refusal> {
     node.health().await.map(|()| "ok\n").map_err(|why| Refusal(AdminError::Unavailable(why)))
+}
+
+async fn readiness(State(node): State<Node>) -> Result<&'static str, Refusal> {
+    node.check_takes_clients().map(|()| "ok\n").map_err(|why| Refusal(AdminError::Unavailable(why)))
 }
 
 async fn metrics(State(node): State<Node>) -> impl IntoResponse {

@@ -19,7 +19,7 @@ pub(super) fn on(port: Port) -> Needs {
 /// List only paths that change nothing, whatever the method, or that ask the permit themselves.
 fn http(path: &str) -> Option<Need> {
     match path.split('/').collect::<Vec<_>>()[1..] {
-        ["healthz"] | [""] | ["console", _] => Some(Need::Certificate),
+        ["healthz" | "readyz" | ""] | ["console", _] => Some(Need::Certificate),
         ["v1", "sessions" | "tree" | "instances"] => Some(Need::Certificate),
         ["v1", "tables", ..] | ["v1", "transactions"] => Some(Need::Database(Table::NAME)),
         ["v1", "top" | "traffic"] | ["v1", "traffic", _] => Some(Need::Cluster(Right::Read)),

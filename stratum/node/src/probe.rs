@@ -1,4 +1,4 @@
-//! `GET /healthz` without TLS, for supervisors and load balancers that have no certificate.
+//! `GET /healthz` and `/readyz` without TLS, for supervisors and load balancers that have no certificate.
 //! Anyone may call it, so it gives no reasons, and takes nothing from the clients' budgets.
 
 use std::collections::VecDeque;
@@ -28,7 +28,10 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 pub(super) async fn serve(host: &Host, node: Node, config: &Config) -> anyhow::Result<()> {
     let Some(address) = config.health_address() else { return std::future::pending().await };
     let mut listener = Tcp { source: None }.listen_sparing(&address, Spare::FROM_OPERATORS).await?;
-    let router = Router::new().route("/healthz", shared(host, get(health))).with_state(node);
+    let router = Router::new()
+        .route("/healthz", shared(host, get(health)))
+        .route("/readyz", shared(host, get(readiness)))
+        .with_state(node);
     let mut connections = VecDeque::new();
     loop {
         match listener.accept().await {
@@ -47,7 +50,15 @@ async fn answer(caller: Handshake, router: Router) {
 }
 
 async fn health(State(node): State<Node>) -> (StatusCode, &'static str) {
-    match node.health().await {
+    without_reason(node.health().await)
+}
+
+async fn readiness(State(node): State<Node>) -> (StatusCode, &'static str) {
+    without_reason(node.check_takes_clients())
+}
+
+fn without_reason(checked: Result<(), String>) -> (StatusCode, &'static str) {
+    match checked {
         Ok(()) => (StatusCode::OK, "ok\n"),
         Err(_) => (StatusCode::SERVICE_UNAVAILABLE, "not ready; the first port says why\n"),
     }

@@ -5,11 +5,13 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl};
+use rustix::time::{ClockId, clock_gettime};
 
-use crate::{Disk, DiskSpace, File, Watermark, assert_not_control};
+use super::neighbours::Neighbours;
+use crate::{Disk, DiskDemand, DiskSpace, File, Watermark, assert_not_control};
 
 /// Direct reads must be aligned to the device's blocks, and none has larger ones.
 const ALIGNMENT: usize = 64 << 10;
@@ -18,6 +20,8 @@ pub(super) struct Folder {
     root: PathBuf,
     /// The lock is on the folder itself, so that emptying the folder cannot release it.
     _lock: fs::File,
+    /// `None` where no watermark can be kept either, which is warned of.
+    neighbours: OnceLock<Option<Neighbours>>,
 }
 
 impl Folder {
@@ -31,7 +35,7 @@ impl Folder {
             )),
             TryLockError::Error(error) => error,
         })?;
-        Ok(Self { root: root.to_owned(), _lock: folder })
+        Ok(Self { root: root.to_owned(), _lock: folder, neighbours: OnceLock::new() })
     }
 
     /// For an operation that is about to begin.
@@ -131,6 +135,13 @@ impl Disk for Folder {
 
     fn space(&self) -> io::Result<DiskSpace> {
         DiskSpace::at(&self.root)
+    }
+
+    fn exchange_demand(&self, own: DiskDemand) -> DiskDemand {
+        let find = || Neighbours::of(&self.root, &super::watermark::home().ok()?).ok();
+        let now = clock_gettime(ClockId::Boottime).tv_sec as u64;
+        let neighbours = self.neighbours.get_or_init(find).as_ref();
+        neighbours.and_then(|it| it.exchange(own, now).ok()).unwrap_or_default()
     }
 }
 

@@ -6,6 +6,7 @@ mod idle;
 mod isolated;
 mod loops;
 mod names;
+mod neighbours;
 mod network;
 mod tidying;
 mod watermark;

@@ -64,7 +64,7 @@ fn open_in(home: &Path, data: &Path, prefix: Prefix, name: &str) -> io::Result<W
 }
 
 /// A folder that is in memory, and that no other user can reach into.
-fn home() -> io::Result<PathBuf> {
+pub(super) fn home() -> io::Result<PathBuf> {
     let user = rustix::process::geteuid().as_raw();
     let home = PathBuf::from(format!("/dev/shm/stratum-{user}"));
     fs::DirBuilder::new().recursive(true).mode(0o700).create(&home)?;

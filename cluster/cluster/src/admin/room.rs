@@ -19,6 +19,7 @@ const ANSWER_WAIT: Duration = Duration::from_millis(500);
 pub(crate) struct Rooms {
     census: Census,
     bulks: BTreeMap<LogId, Bulk>,
+    costs_of_copies: BTreeMap<LogId, u64>,
 }
 
 impl Node {
@@ -29,7 +30,11 @@ impl Node {
         let bulk_of = |(shard, reports): (LogId, BTreeMap<NodeId, &Report>)| {
             (shard, Bulk::of(ShardLoad::of_all(reports.into_values())))
         };
-        Rooms { bulks: census.reports().into_iter().map(bulk_of).collect(), census }
+        let bulks = BTreeMap::from_iter(census.reports().into_iter().map(bulk_of));
+        let cost_of = |(&shard, bulk): (&LogId, &Bulk)| {
+            Some((shard, self.map().shards.get(&shard)?.purpose.cost_of_copy(bulk.bytes)))
+        };
+        Rooms { costs_of_copies: bulks.iter().filter_map(cost_of).collect(), bulks, census }
     }
 }
 
@@ -108,7 +113,7 @@ impl Rooms {
     }
 
     fn cost_of_copy(&self, shard: LogId) -> u64 {
-        Headroom::cost_of_store(self.bulk_of(shard).bytes)
+        self.costs_of_copies.get(&shard).copied().unwrap_or(0)
     }
 
     fn headroom_of(&self, node: NodeId) -> Option<Headroom> {

@@ -32,7 +32,6 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use stratum_host::{Instant, Task};
 use stratum_log::MetaStore;
-use stratum_stack::Headroom;
 use stratum_types::{LogId, NodeId};
 
 use self::absences::Absences;
@@ -264,7 +263,7 @@ impl Controller {
             moving: record.moving.clone(),
             replicas_wanted: self.replicas_wanted_now(&map, record, is_calm),
             bulk: self.tally.bulk_of(id),
-            disk_bytes: Headroom::cost_of_store(self.tally.bulk_of(id).bytes),
+            disk_bytes: record.purpose.cost_of_copy(self.tally.bulk_of(id).bytes),
             last_split: self.last_split(&map, id, record),
             has_datasets: datasets.contains_key(&id),
             is_pinned: record.is_pinned,

@@ -78,6 +78,8 @@ pub(crate) struct Report {
     pub refused: Option<Priority>,
     /// Of its replica. There is none while any node has a format before the third.
     pub state: Option<ReplicaState>,
+    /// What it holds of a bare log. It is zero until format 9, as an earlier build needs.
+    pub bare_log_bytes: u64,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -123,9 +125,16 @@ impl Node {
             },
             shards: hosted
                 .into_iter()
-                .map(|(shard, hosted)| (shard, report(hosted, has_failed)))
+                .map(|(shard, hosted)| {
+                    (shard, report(hosted, has_failed, self.bare_log_bytes(shard)))
+                })
                 .collect(),
         }
+    }
+
+    fn bare_log_bytes(&self, shard: LogId) -> u64 {
+        let is_told = !self.runs_stack(shard) && self.format().has(Feature::NodesGuardTheirDisks);
+        if is_told { self.storage().bytes_of(shard) } else { 0 }
     }
 }
 
@@ -141,7 +150,7 @@ impl Report {
     }
 }
 
-fn report(hosted: Hosted, has_disk_failed: bool) -> Report {
+fn report(hosted: Hosted, has_disk_failed: bool, bare_log_bytes: u64) -> Report {
     let outage = hosted.readiness().outage();
     let Hosted { log, quota, replica, load, own_writes_per_second, stall } = hosted;
     let state = replica.iter().flatten().next().map(|it| it.status().borrow().state());
@@ -168,6 +177,7 @@ fn report(hosted: Hosted, has_disk_failed: bool) -> Report {
         has_disk_failed,
         refused: quota.refused(),
         state,
+        bare_log_bytes,
     }
 }
 

@@ -256,6 +256,14 @@ impl Map {
         self.shards.get(&child)?.lineage.split.clone().filter(|plan| plan.fork.child == child)
     }
 
+    /// Whether a split is making this shard, and no dataset names it yet.
+    pub fn awaits_fork(&self, child: LogId) -> bool {
+        let mut datasets = self.datasets.values().flat_map(|by_name| by_name.values());
+        self.split_making(child).is_some()
+            && !self.is_recovering(child)
+            && !datasets.any(|it| it.ranges.iter().any(|range| range.shard == child))
+    }
+
     /// The shard whose purpose this is.
     pub fn find_shard(&self, purpose: &Purpose) -> Option<LogId> {
         self.shards.iter().find(|(_, record)| record.purpose == *purpose).map(|(&id, _)| id)

@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use stratum_log::chain_key;
-use stratum_stack::{Era, Eras, Feature, Format, Skip, TokenFloor};
+use stratum_stack::{Era, Eras, Feature, Format, Headroom, Skip, TokenFloor};
 use stratum_types::{LogId, NodeId, Position};
 
 use super::{Instance, Lineage, Move, Stage};
@@ -212,6 +212,11 @@ impl Purpose {
 
     pub fn runs_stack(&self) -> bool {
         !matches!(self, Self::Bare(_))
+    }
+
+    /// What a copy of so many bytes takes from a disk's headroom. A bare log is never compacted.
+    pub(crate) fn cost_of_copy(&self, bytes: u64) -> u64 {
+        if self.runs_stack() { Headroom::cost_of_store(bytes) } else { bytes }
     }
 
     pub fn has_instance(&self) -> bool {

@@ -34,7 +34,9 @@ impl ShardLoad {
     /// A replica that catches up applies more than clients send. So writes count where they are
     /// proposed, and before format 9 by the median replica.
     pub(crate) fn of_all<'a>(reports: impl Iterator<Item = &'a Report>) -> Self {
-        let replicas = Vec::from_iter(reports.filter_map(|it| it.playing.as_ref()));
+        let reports = Vec::from_iter(reports);
+        let replicas = Vec::from_iter(reports.iter().filter_map(|it| it.playing.as_ref()));
+        let bare_log_bytes = reports.iter().map(|it| it.bare_log_bytes).fold(0, Ord::max);
         let loads = || replicas.iter().map(|it| it.load);
         let proposed: Option<u64> = replicas.iter().map(|it| it.own_writes_per_second).sum();
         let median = || {
@@ -43,7 +45,7 @@ impl ShardLoad {
             applied[(applied.len() - 1) / 2]
         };
         Self {
-            bytes: loads().map(|it| it.bytes).fold(0, Ord::max),
+            bytes: loads().map(|it| it.bytes).fold(bare_log_bytes, Ord::max),
             reads_per_second: loads().map(|it| it.reads_per_second).sum(),
             writes_per_second: proposed.unwrap_or_else(median),
             is_sweeping: loads().any(|it| it.is_sweeping),

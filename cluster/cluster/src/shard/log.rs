@@ -6,8 +6,8 @@ use stratum_host::Instant;
 use stratum_log::{AppendError, Chain, Unavailable, VirtualLog};
 use stratum_net::{Health, Peers};
 use stratum_stack::{
-    DiskQuota, Failure, FailureKind, Format, Log, LogSymptoms, Members, QuotaGroups, Skip, Trimmed,
-    Urgency,
+    DiskQuota, Failure, FailureKind, Feature, Format, Log, LogSymptoms, Members, QuotaGroups, Skip,
+    Trimmed, Urgency,
 };
 use stratum_types::{Entries, LogId, Mark, NodeId, Position};
 use tokio::sync::watch;
@@ -188,6 +188,17 @@ impl Node {
             QuotaGroups { groups: vec![servers, replicas.clone()], quorum }
         };
         quota.run(self.peers(), groups).await;
+    }
+
+    /// The groups whose room no table may take: the MetaStore's members, and each instance's servers and replicas.
+    pub(crate) fn coordination_groups(&self) -> Vec<Vec<NodeId>> {
+        if !self.format().has(Feature::NodesGuardTheirDisks) {
+            return Vec::new();
+        }
+        let (members, map) = (self.meta().status().members, self.map());
+        let instances = map.shards.values().filter(|it| it.purpose.has_instance());
+        let groups = instances.map(|it| it.placement()).flat_map(|it| [it.servers, it.replicas]);
+        groups.chain([members]).collect()
     }
 }
 

@@ -60,8 +60,10 @@ impl Hosted {
         Readiness::of(Symptoms { log, replica: self.replica.as_ref().err().map(unopened) })
     }
 
-    fn is_rebuilding(&self) -> bool {
-        matches!(&self.replica, Ok(Some(replica)) if replica.status().borrow().view().is_err())
+    fn is_catching_up(&self) -> bool {
+        let Ok(Some(replica)) = &self.replica else { return false };
+        let is_rebuilding = replica.status().borrow().view().is_err();
+        is_rebuilding || replica.is_passed_by()
     }
 }
 
@@ -116,17 +118,17 @@ impl Node {
 
     pub(crate) async fn host_shards(&self) {
         let _closing = CloseAll(self);
-        // Clients and the lease follow the sequencer, and a replica that is not playing serves
+        // Clients and the lease follow the sequencer, and a replica that is catching up serves
         // neither.
         let (hosted, departure) = (self.hosted().subscribe(), self.departure().subscribe());
         let stalls = self.stalls().clone();
         let (lost, mut losses) = (self.loglets().losses(), self.loglets().losses());
         self.loglets().avoid_sequencing_while(move || {
             let has_failed = stalls.lock().has_failed();
-            has_failed
-                || *departure.borrow()
-                || !lost.borrow().is_empty()
-                || hosted.borrow().values().any(Hosted::is_rebuilding)
+            has_failed || *departure.borrow() || !lost.borrow().is_empty() || {
+                let all = hosted.borrow().clone();
+                all.values().any(Hosted::is_catching_up)
+            }
         });
         let budget = self.disk_budget().clone();
         self.loglets().slow_backfill_while(move || {

@@ -42,7 +42,7 @@ pub(super) enum Fitness {
     Unfit,
     /// It can store the log, but has no replica that makes progress.
     LogOnly,
-    /// Its replica of this shard makes progress, and one of another does not. Or it was lately crowded.
+    /// Its replica of this shard makes progress, and one of another does not. Or that replica lags, or the node was lately crowded.
     FailedElsewhere,
     Fit,
 }
@@ -96,12 +96,16 @@ impl Node {
                 && self.host().write_wait() < DISK_WAIT
                 && self.stalls().lock().ticks(shard) < TICKS_TO_DOUBT
         };
+        let lags = |shard| self.replica(shard).is_some_and(|it| it.is_passed_by());
         let has_lost = !self.loglets().losses().borrow().is_empty();
         if !is_prompt || self.storage().has_failed() || has_lost || self.is_leaving() {
             Fitness::Unfit
         } else if shard.is_some_and(|shard| self.runs_stack(shard) && !makes_progress(shard)) {
             Fitness::LogOnly
-        } else if self.was_lately_crowded() || self.stalls().lock().has_failed {
+        } else if shard.is_some_and(lags)
+            || self.was_lately_crowded()
+            || self.stalls().lock().has_failed
+        {
             Fitness::FailedElsewhere
         } else {
             Fitness::Fit

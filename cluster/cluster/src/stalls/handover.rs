@@ -37,6 +37,9 @@ impl Node {
             () if self.waits_for_disk(shard) => {
                 (Fitness::FailedElsewhere, format!("the replica on {me} waits for its disk"))
             }
+            () if self.replica(shard).is_some_and(|it| it.is_far_behind()) => {
+                (Fitness::Fit, format!("the replica on {me} is far behind"))
+            }
             () if self.stalls().lock().has_failed => {
                 (Fitness::Fit, format!("a replica of another shard on {me} makes no progress"))
             }

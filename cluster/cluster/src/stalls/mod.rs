@@ -113,7 +113,7 @@ impl Node {
         let stepped_down = join_all(stalled.into_iter().map(|shard| self.consult_replicas(shard)));
         let stepped_down = BTreeSet::from_iter(stepped_down.await.into_iter().flatten());
 
-        let mut has_failed = is_hung;
+        let (mut has_failed, mut is_far_behind) = (is_hung, false);
         for (shard, hosted) in &hosted {
             let Ok(Some(replica)) = &hosted.replica else { continue };
             let status = replica.status();
@@ -125,6 +125,7 @@ impl Node {
             let is_stuck = stepped_down.contains(shard) && !awaits_store;
             replica.set_stepped_down(is_stuck && status.borrow().view().is_ok());
             has_failed |= is_stuck;
+            is_far_behind |= replica.is_far_behind();
         }
         let stalls = &mut *self.stalls().lock();
         for shard in stepped_down.difference(&stalls.stepped_down) {
@@ -134,7 +135,7 @@ impl Node {
             self.host().mark("stall.stepped_down");
         }
         (stalls.stepped_down, stalls.has_failed) = (stepped_down, has_failed);
-        has_failed || !stalls.stepped_down.is_empty()
+        has_failed || is_far_behind || !stalls.stepped_down.is_empty()
     }
 
     /// Returns the shards whose replicas here are stalled.

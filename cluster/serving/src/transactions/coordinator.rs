@@ -30,6 +30,8 @@ use crate::propose::Write;
 
 /// For the answers of all parts but the first, which go into the log with that one.
 const ANSWERS_BYTES_MAX: usize = 3 << 20;
+/// The same, for a session on full disks to keep, unless they are what deletes return.
+const KEPT_ON_FULL_DISKS_BYTES_MAX: usize = 1 << 10;
 /// Before the second attempt: about the time for which another holds a partition. It then doubles.
 const PAUSE_MIN: Duration = Duration::from_millis(6);
 const PAUSE_MAX: Duration = Duration::from_millis(100);
@@ -271,9 +273,8 @@ impl<D: Database> Call<D> {
         if let Some(digest) = *digest {
             proposing = proposing.known_by(digest);
         }
-        let mut commands = [command].into_iter().chain(others.iter().map(Arc::as_ref));
         // A session would keep what they return.
-        if attachments.has_headers() && commands.any(|it| D::describe(it).returns_data) {
+        if attachments.has_headers() && returns_data::<D>(command, others, header) {
             proposing = proposing.of_priority(Priority::Data);
         }
         send_inside(&self.served, proposing, header, command)
@@ -385,6 +386,26 @@ impl<D: Database> Drop for Coordinating<D> {
     fn drop(&mut self) {
         self.served.shared.transactions.attempts.lock().remove(&self.attempt.id);
     }
+}
+
+/// Any part may return a row, if it adds to one or its condition fails. Its own shard may have room for that.
+fn returns_data<D: Database>(
+    first: &D::Command,
+    others: &[Arc<D::Command>],
+    header: &Header,
+) -> bool {
+    let others = || others.iter().map(|it| D::describe(it));
+    let bytes = match header {
+        Header::Decide { tally: Tally::Rejected { answer, .. }, .. } => answer.len(),
+        Header::Decide { tally: Tally::Accepted { answers, .. }, .. } => {
+            let adding = others().zip(answers).filter(|(it, _)| it.priority != Priority::Cleanup);
+            adding.map(|(_, answer)| answer.len()).sum()
+        }
+        _ => 0,
+    };
+    bytes > KEPT_ON_FULL_DISKS_BYTES_MAX
+        || D::describe(first).returns_data
+        || others().any(|it| it.returns_data)
 }
 
 fn transacted<D: Database>((decision, answer): Decided) -> Result<Transacted<D>, Failure> {

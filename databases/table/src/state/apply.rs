@@ -243,6 +243,7 @@ fn apply<B: AsRef<[u8]>>(
         Command::Configure { table, settings } => features::configure(txn, table, settings)?,
         Command::Discard { table } => features::discard(txn, table)?,
         Command::Chore { table } => chores::run(txn, table)?,
+        Command::Expire { table, address, end } => expiry::expire_one(txn, table, &address, end)?,
         Command::Sweep { table } => chores::sweep(txn, table)?,
         Command::Build { table, index } => index::build(txn, table, index)?,
         Command::BeginAbove { table, floor } if !txn.ownership().has_dropped(table) => {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_serving::PARTS_MAX;
-use stratum_stack::{DatasetId, Place};
+use stratum_stack::{DatasetId, Place, WallTime};
 use stratum_table_api::limits::{ROW_BYTES_MAX, WRITE_ANSWER_BYTES_MAX, WRITE_CHANGES_BYTES_MAX};
 use stratum_table_api::partition_hash;
 use stratum_table_api::pb::Failure;
@@ -65,6 +65,8 @@ pub enum Command<B = Bytes, M = Vec<Mutation<B>>> {
     /// Changes nothing, and answers with `order`, which its session then keeps under the `digest` of a request.
     /// From format 9 on.
     ClaimId { digest: u64, order: Bytes },
+    /// Deletes a row whose time ended while it was held, if it still has that `end`. The hold's end gives it.
+    Expire { table: DatasetId, address: Bytes, end: WallTime },
 }
 
 /// A command whose bytes are still those of its entry.

@@ -3,14 +3,16 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use stratum_layers::time::{Expiries, ExpiringRows, ExpiryProgress};
-use stratum_stack::{Abort, DatasetId, Fault, Place, Read, Txn, WallTime};
+use stratum_layers::transactions::AfterHold;
+use stratum_stack::{Abort, Addressed, DatasetId, Fault, Place, Read, Txn, WallTime};
 
 use super::chores::{self, Chores};
 use super::features::Followers;
 use super::head::Head;
 use super::keys::{Address, EXPIRY_PACE, PREFIX_BYTES, Space};
-use super::{Partition, StoredRow};
+use super::{Command, Partition, StoredRow, Table};
 
 /// Returns the end that the row is to name.
 pub(super) fn reschedule(
@@ -45,6 +47,20 @@ pub(super) fn expire_some(
     Ok(next)
 }
 
+/// Its entry in the index stays until the chores come to it.
+pub(super) fn expire_one(
+    txn: &mut Txn,
+    table: DatasetId,
+    address: &[u8],
+    end: WallTime,
+) -> Result<(), Fault> {
+    let rows = RowsOf(table);
+    match rows.find(txn, address, end)? {
+        Some(row) if !rows.is_held(txn, address) => rows.expire(txn, address, row),
+        _ => Ok(()),
+    }
+}
+
 struct RowsOf(DatasetId);
 
 impl ExpiringRows for RowsOf {
@@ -59,6 +75,14 @@ impl ExpiringRows for RowsOf {
     fn is_held(&self, txn: &Txn, address: &[u8]) -> bool {
         Address::parse(address)
             .is_ok_and(|it| txn.is_held(Place { dataset: self.0, hash: it.hash }))
+    }
+
+    fn expire_after_hold(&self, txn: &mut Txn, address: &[u8], end: WallTime) -> Result<(), Fault> {
+        let place = Place { dataset: self.0, hash: Address::parse(address)?.hash };
+        let expire =
+            Command::Expire { table: self.0, address: Bytes::copy_from_slice(address), end };
+        txn.ask(AfterHold { place, command: Addressed::to::<Table>(&expire) });
+        Ok(())
     }
 
     /// It is a write like any other: it takes a version, and indexes and the feed follow it.

@@ -1,10 +1,11 @@
 //! Finds a sequencer that answers pings, and commits its own records, but gets no large packets.
 //!
 //! One node cannot tell that from a fault of its own link, or from overload. So one whose records are
-//! not taken has every server try its own way there. Only a connection that then takes nothing at all
-//! for seconds counts, and the sequencer gives way only if most of the servers that are up say so.
+//! not taken has every server try its own way there. A way is blocked if a small message passes and a
+//! large one does not, or if a connection takes nothing at all for seconds. The sequencer gives way only
+//! if most of the servers that are up say so. Until then, records go to it by way of another server.
 //!
-//! A sequencer that has stalled tries the other direction by itself, with a small and a large message.
+//! A sequencer that has stalled tries the other direction by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -66,11 +67,20 @@ impl Blockage {
 
     async fn try_way_to(self: Arc<Self>, node: NodeId) {
         let padding = Padding(Bytes::from_static(PADDING));
-        let has_passed = self.peers.call(node, &padding, TRY_TIME_MAX).await.is_ok();
+        let passing = self.peers.call(node, &padding, TRY_TIME_MAX);
+        let has_passed = futures::join!(passing, self.complain_if_deaf(node)).0.is_ok();
         if !has_passed && self.peers.is_blocked(node) {
             self.peers.send(node, &Blocked);
         }
         self.trying.lock().remove(&node);
+    }
+
+    pub async fn complain_if_deaf(&self, node: NodeId) {
+        let began = self.peers.host().now();
+        self.compare_sizes_to(node).await;
+        if self.large_lost_at.lock().get(&node).is_some_and(|&at| at > began) {
+            self.peers.send(node, &Blocked);
+        }
     }
 
     /// Finds out, sooner than a connection times out, whether only large packets to `node` are lost.

@@ -9,6 +9,7 @@ use stratum_net::CallError;
 use stratum_types::NodeId;
 use tokio::sync::mpsc;
 
+use super::blockage::Blockage;
 use super::handle::Native;
 use super::messages::{Forward, Forwarded, TryWay};
 use super::stream::measure_batch;
@@ -23,7 +24,11 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 impl Native {
     /// Ends when the sequencer says that it has stopped.
-    pub async fn forward(&self, mut given: mpsc::UnboundedReceiver<Vec<Record>>) {
+    pub async fn forward(
+        &self,
+        blockage: &Blockage,
+        mut given: mpsc::UnboundedReceiver<Vec<Record>>,
+    ) {
         let handle = self.host().random();
         // `waiting` begins with the handle's record number `taken`.
         let (mut waiting, mut taken, mut sent) = (VecDeque::new(), 0, 0);
@@ -37,7 +42,7 @@ impl Native {
                 let records = unsent.take(count).cloned().collect();
                 let header = self.copy.header_to_send().filter(|_| taken == 0);
                 let forward = Forward { loglet, membership, handle, index: sent, records, header };
-                let reply = self.peers().call(self.route(failures), &forward, limit);
+                let reply = self.peers().call(self.route(blockage, failures), &forward, limit);
                 sent += count as u64;
                 calls.push_back(async move { (sent, reply.await) });
             }
@@ -53,6 +58,10 @@ impl Native {
                         Err(CallError::TimedOut(_)) => {
                             limit = FORWARD_TIME_MAX.min(limit * 4);
                             self.have_ways_tried();
+                            // The next try must know, or it would wait four times as long in vain.
+                            if self.route(blockage, failures) == self.membership.sequencer {
+                                blockage.complain_if_deaf(self.membership.sequencer).await;
+                            }
                         }
                         Err(_) if self.peers().is_blocked(self.membership.sequencer) => {
                             self.have_ways_tried();
@@ -82,13 +91,13 @@ impl Native {
         }
     }
 
-    /// The sequencer or, if this node is cut from it, a server that may pass the records on.
-    fn route(&self, failures: usize) -> NodeId {
+    /// The sequencer or, if this node's records do not get to it, a server that may pass them on.
+    fn route(&self, blockage: &Blockage, failures: usize) -> NodeId {
         let sequencer = self.membership.sequencer;
-        if !self.is_down(sequencer) {
+        if !(self.is_down(sequencer) || failures > 0 && blockage.is_blocked(sequencer)) {
             return sequencer;
         }
-        let relays: Vec<NodeId> = self.reachable_peers().collect();
+        let relays: Vec<NodeId> = self.reachable_peers().filter(|&it| it != sequencer).collect();
         relays.get(failures % relays.len().max(1)).copied().unwrap_or(sequencer)
     }
 }

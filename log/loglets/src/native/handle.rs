@@ -92,7 +92,8 @@ pub(crate) fn open(
     let way_in =
         service.sequencer(id, &native.membership).map(WayIn::Sequencer).unwrap_or_else(|| {
             let (give, given) = mpsc::unbounded_channel();
-            tasks.push(native.until_ended(|native| async move { native.forward(given).await }));
+            let blockage = service.blockage.clone();
+            tasks.push(native.until_ended(|it| async move { it.forward(&blockage, given).await }));
             WayIn::Forwarder(give)
         });
     let (read_rounds, servers) = (service.read_rounds.clone(), config.servers.clone());

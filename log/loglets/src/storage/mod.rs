@@ -207,6 +207,11 @@ impl Storage {
         self.shared.state.lock().index.after(None).count()
     }
 
+    /// About how much of the disk the records of `log` take.
+    pub fn bytes_of(&self, log: LogId) -> u64 {
+        self.shared.state.lock().index.bytes_of(log)
+    }
+
     pub fn summary(&self, loglet: LogletId) -> Summary {
         self.shared.state.lock().loglet_states.summary(loglet)
     }

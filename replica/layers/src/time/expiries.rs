@@ -70,6 +70,12 @@ pub trait ExpiringRows {
         false
     }
 
+    /// For such a row, whose time is surely over. It should ask for a command [after the
+    /// hold](crate::transactions::AfterHold), which expires the row if that still has this `end`.
+    fn expire_after_hold(&self, _txn: &mut Txn, _key: &[u8], _end: WallTime) -> Result<(), Fault> {
+        Ok(())
+    }
+
     fn expire(&self, txn: &mut Txn, key: &[u8], row: Self::Row) -> Result<(), Fault>;
 }
 
@@ -181,6 +187,10 @@ impl Expiries<'_> {
             }
         }
         if row.is_some() && rows.is_held(txn, key) {
+            // Before the named end, a later write could name it too. On full disks expiry is paced.
+            if txn.has(Feature::HoldsEndWithExpiries) && named <= txn.now() && !txn.is_disk_full() {
+                rows.expire_after_hold(txn, key, named)?;
+            }
             let later = txn.now() + HELD_PAUSE;
             txn.put_value(&self.entry(later, key), &deadline.unwrap_or(Deadline::passed(named)));
             return Ok(Some(later));

@@ -16,6 +16,7 @@
 mod header;
 mod rows;
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -23,8 +24,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use stratum_stack::FailureKind::{Aborted, Moved, Overloaded};
 use stratum_stack::{
-    Applied, Context, Entry, Era, Failure, Fault, Layer, LayerTxn, Place, Roles, Rule, Tag, View,
-    is_acceptance, with_note,
+    Addressed, Applied, Context, DatasetId, Entry, Era, Failure, Fault, Layer, LayerTxn, Place,
+    Roles, Rule, Tag, View, is_acceptance, with_note,
 };
 use stratum_types::wire;
 use tokio::sync::Notify;
@@ -47,6 +48,14 @@ pub struct Transactions {
     /// The stripes in which the apply batch has ended an intent.
     released: AtomicU64,
     waiters: [Notify; STRIPES],
+}
+
+/// What a database may [ask](stratum_stack::Txn::ask) about a place that is held, from format 9 on: to apply
+/// `command` as that hold ends, since the next may follow at once. A hold takes only so many, so the database
+/// must also try again by itself.
+pub struct AfterHold {
+    pub place: Place,
+    pub command: Addressed,
 }
 
 /// What one database has left unfinished on a shard for too long.
@@ -82,8 +91,17 @@ impl Transactions {
 
     /// How long this replica has known the oldest intent of those in its own places.
     pub fn longest_hold(&self) -> Duration {
+        self.longest_hold_where(|_| true)
+    }
+
+    pub fn longest_hold_in(&self, dataset: DatasetId) -> Duration {
+        self.longest_hold_where(|place| place.dataset == dataset)
+    }
+
+    fn longest_hold_where(&self, is_meant: impl Fn(Place) -> bool) -> Duration {
         let (view, rows) = (self.context.view(), self.rows.lock());
-        let is_own = |place: Place| view.as_ref().is_ok_and(|it| it.ownership().owns(place));
+        let is_own =
+            |place| is_meant(place) && view.as_ref().is_ok_and(|it| it.ownership().owns(place));
         let noted = rows.intents.iter().filter(|it| is_own(*it.0)).map(|(_, it)| it.noted);
         noted.min().map_or(Duration::ZERO, |oldest| self.context.host().now() - oldest)
     }
@@ -212,11 +230,26 @@ impl Transactions {
         let intent = rows.remove_intent(txn, place);
         drop(rows);
         self.released.fetch_or(1 << stripe_of(place), Relaxed);
-        if let Some(intent) = intent.filter(|_| commits) {
-            let Intent { command, reviewers, .. } = intent;
-            txn.as_part_of(attempt.random, |txn| rest.keep_promise(txn, &reviewers, &command))?;
+        if let Some(Intent { command, reviewers, afterwards, .. }) = intent {
+            if commits {
+                txn.as_part_of(attempt.random, |txn| rest.keep_promise(txn, &reviewers, &command))?;
+            }
+            for command in &afterwards {
+                let _nobody_awaits_it = rest.revive(command).apply(txn)?;
+            }
         }
         Ok(Ok(Bytes::new()))
+    }
+
+    fn serve_asks(&self, txn: &mut LayerTxn) -> Result<(), Fault> {
+        let mut by_place = BTreeMap::<_, Vec<_>>::new();
+        for (_, AfterHold { place, command }) in txn.take_asks() {
+            by_place.entry(place).or_default().push(command);
+        }
+        for (place, commands) in by_place {
+            self.rows.lock().add_afterwards(txn, place, commands);
+        }
+        Ok(())
     }
 
     fn resolve(&self, txn: &mut LayerTxn, attempt: Attempt, vote: Vote) -> Result<Ending, Failure> {
@@ -268,11 +301,9 @@ impl Layer for Transactions {
             Header::Prepare { attempt, place, client, needs_clock_poll } => {
                 let vote = Vote { place, position: txn.position(), needs_clock_poll };
                 let (command, reviewers) = (rest.to_addressed(), rest.reviewers(txn));
-                self.prepare(
-                    txn,
-                    Intent { attempt, vote, client, work: 0, command, reviewers },
-                    rest,
-                )
+                let (work, afterwards) = (0, Vec::new());
+                let intent = Intent { attempt, vote, client, work, command, reviewers, afterwards };
+                self.prepare(txn, intent, rest)
             }
             Header::Decide { attempt, tally } => self.decide(txn, attempt, tally, rest),
             Header::Finish { attempt, ending } => self.finish(txn, attempt, ending, rest),
@@ -295,6 +326,7 @@ impl Layer for Transactions {
 
     fn roles(roles: &mut Roles<Self>) {
         roles.holds_places(|layer| layer.rows.lock().holds()).follows_apply(Self::wake_waiters);
+        roles.takes_asks(Self::serve_asks);
     }
 }
 

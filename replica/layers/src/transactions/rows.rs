@@ -20,6 +20,8 @@ const RECORD: u8 = b'r';
 /// These decide what an entry does, so changing one needs a new format.
 const INTENTS_BYTES_MAX: usize = 16 << 20;
 const INTENT_OVERHEAD: usize = 256;
+const AFTERWARDS_MAX: usize = 256;
+const AFTERWARDS_BYTES_MAX: usize = 16 << 10;
 
 /// A part that was accepted, and holds its place.
 #[derive(Serialize, Deserialize)]
@@ -32,6 +34,8 @@ pub(super) struct Intent {
     pub command: Addressed,
     /// The headers of the layers that are to see it commit.
     pub reviewers: Bytes,
+    /// What is to be applied as it ends. There is none before format 9.
+    pub afterwards: Vec<Addressed>,
 }
 
 /// Says that an attempt has taken effect, until all of its parts know.
@@ -147,6 +151,23 @@ impl Rows {
         txn.put_value(&key(INTENT, slot), &row);
         txn.edit_holds(|holds| holds.take(place, position));
         self.keep(Kept { row, noted, slot });
+    }
+
+    /// Leaves out the commands that it has already, or has no room for.
+    pub fn add_afterwards(&mut self, txn: &mut LayerTxn, place: Place, commands: Vec<Addressed>) {
+        let Some(Kept { row: intent, slot, .. }) = self.intents.get_mut(&place) else { return };
+        let all = &mut intent.afterwards;
+        let (before, mut bytes) = (all.len(), all.iter().map(Addressed::size).sum::<usize>());
+        for command in commands {
+            if all.len() < AFTERWARDS_MAX && bytes < AFTERWARDS_BYTES_MAX && !all.contains(&command)
+            {
+                bytes += command.size();
+                all.push(command);
+            }
+        }
+        if all.len() > before {
+            txn.put_value(&key(INTENT, *slot), intent);
+        }
     }
 
     fn keep(&mut self, intent: Kept<Intent>) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::sync::{Notify, watch};
 
 use super::Replica;
-use crate::readiness::is_prompt;
+use crate::readiness::{is_far_behind, is_prompt};
 use crate::{Ability, Readiness, ReplicaSymptoms, Symptoms};
 
 /// Clients that are sent away all connect again at once, so a cut must have lasted this much longer
@@ -57,7 +57,17 @@ impl Replica {
     /// [`Readiness::calls`], cheaply, and without its reason.
     pub fn takes_calls(&self) -> bool {
         let has_views = self.shared.status.borrow().served_view().is_ok();
-        has_views && is_prompt(self.lag(), || self.leads())
+        has_views && !self.is_passed_by()
+    }
+
+    /// Whether it lags too much for [`Readiness::calls`]. It then takes no lead that another could.
+    pub fn is_passed_by(&self) -> bool {
+        !is_prompt(self.lag(), || self.leads())
+    }
+
+    /// Whether it lags too much for [`Readiness::reads`]. It then keeps no lead that another could take.
+    pub fn is_far_behind(&self) -> bool {
+        is_far_behind(self.lag())
     }
 
     /// [`Readiness::reads`], put to the test. An idle replica may have no symptom until it is asked.

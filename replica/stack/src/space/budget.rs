@@ -1,12 +1,12 @@
 //! What one node's disk has left.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stratum_host::{DiskSpace, Host, Instant};
+use stratum_host::{DiskDemand, DiskSpace, Host, Instant};
 use stratum_net::{Message, Peers, Request};
 use stratum_store::{COMPACTION_BYTES_MAX, Footprint, Store};
 use tokio::sync::{Notify, watch};
@@ -26,6 +26,10 @@ const SETTLE_TIME: Duration = Duration::from_millis(500);
 pub(super) const MEASURE_WAIT: Duration = Duration::from_millis(100);
 /// A node's stores share their compaction threads, so only so many compact at once.
 const COMPACTIONS_MAX: usize = 4;
+/// Nodes that share a disk keep room for all of their compactions at once, but for no more than one
+/// part of it in this many, or one large compaction. Large stores seldom compact in step, and room for
+/// that would leave a small disk none for rows.
+const SHARED_COMPACTIONS_SHARE: u64 = 8;
 
 /// What is free on a disk, less what its stores and claims will yet take with no further write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,7 +101,16 @@ impl Message for AskHeadroom {
 }
 
 impl Request for AskHeadroom {
-    type Reply = Headroom;
+    type Reply = HeadroomReply;
+}
+
+/// It begins as a [`Headroom`] does, which is all that a build before format 9 reads.
+#[derive(Serialize, Deserialize)]
+pub(super) struct HeadroomReply {
+    pub spare_bytes: i64,
+    pub reserve_bytes: i64,
+    /// See [`guard`](super::guard).
+    pub is_guarded: bool,
 }
 
 /// One for each node. Clones share it. It is unlimited until it is [run](Self::run).
@@ -109,6 +122,10 @@ struct Inner {
     reserve_bytes: Option<u64>,
     stores: Mutex<Vec<Weak<dyn Store>>>,
     claimed_bytes: AtomicU64,
+    /// The part of that which is for the compactions of stores that are arriving.
+    claimed_compaction_bytes: AtomicU64,
+    rewrites: AtomicU64,
+    is_guarded: AtomicBool,
     measured: watch::Sender<Option<Measurement>>,
     wanted: Notify,
     is_short: watch::Sender<bool>,
@@ -119,6 +136,8 @@ struct Measurement {
     space: DiskSpace,
     /// Claims are not counted in it, since they change between measurements.
     headroom: Headroom,
+    /// Of the other nodes on this file system.
+    neighbours: DiskDemand,
     began: Instant,
 }
 
@@ -126,9 +145,19 @@ impl DiskBudget {
     /// With no `reserve_bytes`, the reserve follows from the size of the disk.
     pub fn new(host: Host, reserve_bytes: Option<u64>) -> Self {
         let (stores, claimed_bytes, measured, wanted, is_short) = Default::default();
-        let inner =
-            Inner { host, reserve_bytes, stores, claimed_bytes, measured, wanted, is_short };
-        Self(Arc::new(inner))
+        let (claimed_compaction_bytes, rewrites, is_guarded) = Default::default();
+        Self(Arc::new(Inner {
+            host,
+            reserve_bytes,
+            stores,
+            claimed_bytes,
+            claimed_compaction_bytes,
+            rewrites,
+            is_guarded,
+            measured,
+            wanted,
+            is_short,
+        }))
     }
 
     /// Measures the disk, and tells the peers that ask.
@@ -136,7 +165,7 @@ impl DiskBudget {
         let budget = self.clone();
         let _serving = peers.serve(move |_, AskHeadroom, responder| {
             let asked = budget.clone();
-            budget.0.host.spawn(async move { responder.reply(&asked.headroom().await) }).detach();
+            budget.0.host.spawn(async move { responder.reply(&asked.reply().await) }).detach();
         });
         let mut doubted_since = None;
         loop {
@@ -191,6 +220,16 @@ impl DiskBudget {
         self.last_headroom()
     }
 
+    pub(super) async fn reply(&self) -> HeadroomReply {
+        let Headroom { spare_bytes, reserve_bytes } = self.headroom().await;
+        let is_guarded = spare_bytes <= 0 && self.0.is_guarded.load(Relaxed);
+        HeadroomReply { spare_bytes, reserve_bytes, is_guarded }
+    }
+
+    pub(super) fn set_guarded(&self, is_guarded: bool) {
+        self.0.is_guarded.store(is_guarded, Relaxed);
+    }
+
     /// Whether the reserve is in use.
     pub fn shortage(&self) -> watch::Receiver<bool> {
         self.0.is_short.subscribe()
@@ -199,29 +238,62 @@ impl DiskBudget {
     /// Sets room aside, whether or not there is so much.
     pub fn claim(&self, bytes: u64) -> Claim {
         self.0.claimed_bytes.fetch_add(bytes, Relaxed);
-        Claim { budget: self.clone(), bytes }
+        Claim { budget: self.clone(), bytes, compaction_bytes: 0 }
     }
 
     /// Sets room aside for a store that is about to arrive.
     pub async fn claim_store(&self, bytes: u64) -> Result<Claim, Shortfall> {
         let cost = Headroom::cost_of_store(bytes);
         match signed(cost).saturating_sub(self.headroom().await.room_for_repair()) {
-            ..=0 => Ok(self.claim(cost)),
+            ..=0 => {
+                let mut claim = self.claim(cost);
+                claim.compaction_bytes = cost - bytes;
+                self.0.claimed_compaction_bytes.fetch_add(claim.compaction_bytes, Relaxed);
+                Ok(claim)
+            }
             missing => Err(Shortfall(missing as u64)),
         }
+    }
+
+    /// For a store that would be rewritten only since the disk is short. Nodes that share the disk take
+    /// turns, and none begins if the shortage will end with the others' compactions.
+    pub async fn begin_rewrite(&self) -> Option<Rewrite> {
+        self.0.rewrites.fetch_add(1, Relaxed);
+        let rewrite = Rewrite(self.clone());
+        if self.0.measured.borrow().is_none_or(|it| it.neighbours == DiskDemand::default()) {
+            return Some(rewrite);
+        }
+        let (budget, now) = (self.clone(), self.0.host.now());
+        let Measurement { headroom, neighbours, .. } =
+            self.0.host.unblock(move || budget.measure(now)).await?;
+        let lasts = headroom.spare_bytes + signed(neighbours.transient_bytes) <= 0;
+        (lasts && neighbours.rewrites == 0).then_some(rewrite)
     }
 
     /// *Slow.* The stores are asked first, so that a flush in between counts twice, and not never.
     fn measure(&self, began: Instant) -> Option<Measurement> {
         let stores = Vec::from_iter(self.0.stores.lock().iter().filter_map(Weak::upgrade));
         let footprints = Vec::from_iter(stores.iter().map(|store| store.footprint()));
-        let space = self.0.host.disk().space().ok()?;
-        tracing::trace!(?space, ?footprints, "measured the disk");
-        let owed = owed_by(footprints);
+        let (disk, own) = (self.0.host.disk(), demand_of(footprints));
+        let neighbours = disk.exchange_demand(self.with_claims(own));
+        let space = disk.space().ok()?;
+        tracing::trace!(?space, ?own, ?neighbours, "measured the disk");
+        let owed = owed_by(own, neighbours, space.size_bytes);
         let reserve = self.0.reserve_bytes.unwrap_or_else(|| default_reserve(space.size_bytes));
         let spare_bytes = signed(space.free_bytes) - signed(owed) - signed(reserve);
         let headroom = Headroom { spare_bytes, reserve_bytes: signed(reserve) };
-        Some(Measurement { space, headroom, began })
+        Some(Measurement { space, headroom, neighbours, began })
+    }
+
+    fn with_claims(&self, stores: DiskDemand) -> DiskDemand {
+        let for_compaction = self.0.claimed_compaction_bytes.load(Relaxed);
+        let for_rows = self.0.claimed_bytes.load(Relaxed).saturating_sub(for_compaction);
+        DiskDemand {
+            owed_bytes: stores.owed_bytes + for_rows,
+            compaction_bytes: stores.compaction_bytes + for_compaction,
+            rewrites: self.0.rewrites.load(Relaxed),
+            ..stores
+        }
     }
 }
 
@@ -232,12 +304,25 @@ fn default_reserve(disk_bytes: u64) -> u64 {
 }
 
 /// What the stores will write in flushing, and in rewriting what they then have.
-fn owed_by(mut stores: Vec<Footprint>) -> u64 {
+fn demand_of(mut stores: Vec<Footprint>) -> DiskDemand {
     let rewritten = |it: &Footprint| (it.live_bytes + it.unflushed_bytes).min(COMPACTION_BYTES_MAX);
     stores.sort_by_key(|it| std::cmp::Reverse(rewritten(it)));
     let compacting: u64 = stores.iter().take(COMPACTIONS_MAX).map(rewritten).sum();
-    let begun: u64 = stores.iter().map(|it| it.transient_bytes).sum();
-    stores.iter().map(|it| it.unflushed_bytes).sum::<u64>() + compacting.saturating_sub(begun)
+    let transient_bytes = stores.iter().map(|it| it.transient_bytes).sum();
+    DiskDemand {
+        owed_bytes: stores.iter().map(|it| it.unflushed_bytes).sum(),
+        compaction_bytes: compacting.saturating_sub(transient_bytes),
+        transient_bytes,
+        rewrites: 0,
+    }
+}
+
+/// How much of a disk's free room is spoken for.
+fn owed_by(own: DiskDemand, neighbours: DiskDemand, disk_bytes: u64) -> u64 {
+    let shared_max = COMPACTION_BYTES_MAX.max(disk_bytes / SHARED_COMPACTIONS_SHARE);
+    let left = shared_max.saturating_sub(own.compaction_bytes + own.transient_bytes);
+    let compactions = own.compaction_bytes + neighbours.compaction_bytes.min(left);
+    (own.owed_bytes + compactions).saturating_add(neighbours.owed_bytes)
 }
 
 /// Small enough that a few can be added up.
@@ -254,6 +339,7 @@ pub struct Shortfall(pub u64);
 pub struct Claim {
     budget: DiskBudget,
     bytes: u64,
+    compaction_bytes: u64,
 }
 
 impl Claim {
@@ -268,6 +354,16 @@ impl Claim {
 impl Drop for Claim {
     fn drop(&mut self) {
         self.release(self.bytes);
+        self.budget.0.claimed_compaction_bytes.fetch_sub(self.compaction_bytes, Relaxed);
+    }
+}
+
+/// This node's turn to rewrite stores, until it is dropped.
+pub struct Rewrite(DiskBudget);
+
+impl Drop for Rewrite {
+    fn drop(&mut self) {
+        self.0.0.rewrites.fetch_sub(1, Relaxed);
     }
 }
 
@@ -285,7 +381,19 @@ mod tests {
     fn a_compaction_takes_no_more_headroom_once_it_runs() {
         let store =
             |transient_bytes| Footprint { live_bytes: 200, unflushed_bytes: 10, transient_bytes };
-        assert_eq!(owed_by(vec![store(0)]), 220);
-        assert_eq!(owed_by(vec![store(150)]) + 150, 220);
+        let owed = |store| owed_by(demand_of(vec![store]), DiskDemand::default(), 1000);
+        assert_eq!(owed(store(0)), 220);
+        assert_eq!(owed(store(150)) + 150, 220);
+    }
+
+    #[test]
+    fn neighbours_count_in_full_unless_their_compactions_would_take_much_of_the_disk() {
+        let stores = |count: usize, mib: u64| {
+            let (live_bytes, unflushed_bytes) = ((mib - 10) << 20, 10 << 20);
+            demand_of(vec![Footprint { live_bytes, unflushed_bytes, transient_bytes: 0 }; count])
+        };
+        let owed =
+            |mib, disk_gib: u64| owed_by(stores(1, mib), stores(2, mib), disk_gib << 30) >> 20;
+        assert_eq!([owed(100, 2), owed(4096, 24), owed(4096, 500)], [330, 4126, 12_318]);
     }
 }

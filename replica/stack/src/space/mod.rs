@@ -3,16 +3,18 @@
 //! ```text
 //! budget   what one node's disk has left, once its stores have flushed and compacted
 //! quota    which commands one shard may still take, given the budgets of its nodes
+//! guard    keeps one shard's data out of the reserve that another group needs
 //! ```
 //! A disk's *headroom* is what is free, less what is already spoken for. Its last part is the
 //! *reserve*, which only the more urgent [`Priority`]s and repair may use.
 
 mod budget;
+mod guard;
 mod quota;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::budget::{Claim, DiskBudget, Headroom, Shortfall};
+pub use self::budget::{Claim, DiskBudget, Headroom, Rewrite, Shortfall};
 pub use self::quota::{DiskQuota, QuotaGroups};
 
 /// How long a command is still taken as the disks fill. Each is refused before the next.

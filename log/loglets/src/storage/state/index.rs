@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use stratum_log::{LogletId, Offset};
+use stratum_types::LogId;
 
 use super::earlier_than;
 use super::extent::Extent;
@@ -17,6 +18,7 @@ const SWEEP_PIECES_MAX: usize = 1024;
 pub struct Index {
     runs: Runs<Extent>,
     live_bytes: BTreeMap<FileNumber, u64>,
+    bytes_by_log: BTreeMap<LogId, u64>,
     /// Trim points that `runs` may still have pieces below. Reads go by the loglet_states's.
     unswept: BTreeMap<LogletId, Offset>,
 }
@@ -34,7 +36,9 @@ impl Index {
     pub fn insert(&mut self, loglet: LogletId, offsets: Range<Offset>, extent: Extent) {
         if !offsets.is_empty() {
             self.remove_offsets(loglet, offsets.clone());
-            *self.live_bytes.entry(extent.address().file).or_default() += extent.share(&offsets);
+            let bytes = extent.share(&offsets);
+            *self.live_bytes.entry(extent.address().file).or_default() += bytes;
+            *self.bytes_by_log.entry(loglet.log).or_default() += bytes;
             self.runs.insert(loglet, offsets, extent);
         }
     }
@@ -118,6 +122,11 @@ impl Index {
         self.live_bytes.get(&file).copied().unwrap_or(0)
     }
 
+    /// An estimate of what one log's records take.
+    pub fn bytes_of(&self, log: LogId) -> u64 {
+        self.bytes_by_log.get(&log).copied().unwrap_or(0)
+    }
+
     fn release(
         &mut self,
         loglet: LogletId,
@@ -126,13 +135,18 @@ impl Index {
     ) -> Vec<Range<Offset>> {
         let removed = self.runs.remove(loglet, offsets, unwanted);
         for (offsets, extent) in &removed {
-            let file = extent.address().file;
-            let live = self.live_bytes.get_mut(&file).expect("counted on insert");
-            *live -= extent.share(offsets);
-            if *live == 0 {
-                self.live_bytes.remove(&file);
-            }
+            let bytes = extent.share(offsets);
+            subtract(&mut self.live_bytes, extent.address().file, bytes);
+            subtract(&mut self.bytes_by_log, loglet.log, bytes);
         }
         removed.into_iter().map(|(offsets, _)| offsets).collect()
+    }
+}
+
+fn subtract<K: Ord>(sums: &mut BTreeMap<K, u64>, key: K, bytes: u64) {
+    let sum = sums.get_mut(&key).expect("counted on insert");
+    *sum -= bytes;
+    if *sum == 0 {
+        sums.remove(&key);
     }
 }

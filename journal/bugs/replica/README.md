@@ -73,3 +73,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [With a log on etcd and most replicas dead, writes bore the time of the deaths](writes-bore-the-time-of-an-outage.md)
 - [`verify` said ok though a disk was not read](verify-passed-an-unread-disk.md)
 - [Frequent failovers kept a dead lease alive for ever](frequent-outages-kept-the-dead-alive.md)
+- [Nodes that shared a disk each promised all of its room](nodes-promised-one-disk-several-times.md)
+- [Other parts' answers took a full shard down](other-parts-answers-filled-a-full-shard.md)
+- [A change of settings that could not end kept a table closed](waiting-change-closed-a-table.md)
+- [Holds that followed each other starved expiry](holds-starved-expiry.md)

@@ -90,6 +90,13 @@ impl<D: Database> Handle<D> {
         told.await.expect("a proposer is always told")
     }
 
+    /// Sends commands that were [prepared](Self::propose) here, in the order in which they were gathered.
+    pub fn send_all(&self, Gathered(commands): Gathered) {
+        if !commands.is_empty() {
+            self.replica.shared().inbox.push_all(commands, self.host().now());
+        }
+    }
+
     /// A view that shows every write that anyone was told of, or saw, before this call. One view
     /// serves all of the reads that had arrived by then.
     pub async fn read(&self) -> Result<View, Failure> {
@@ -156,6 +163,10 @@ impl<D: Database> Handle<D> {
         self.replica.shared().peers.host()
     }
 }
+
+/// Commands for one replica, which cost less to [send together](Handle::send_all) than one by one.
+#[derive(Default)]
+pub struct Gathered(Vec<(Proposal, bool)>);
 
 /// A command that has not been sent yet. One client's commands to one database from one node enter the log in the
 /// order sent. But any of them may fail alone, and one that is much work takes effect after later
@@ -256,6 +267,20 @@ impl<D: Database> Proposing<'_, D> {
         self.then_encoded(|outcome| receive(outcome.and_then(|it| decode_answer::<D>(&it))));
     }
 
+    /// Like [`then`](Self::then), but it is sent with the `others`.
+    pub fn then_among(
+        mut self,
+        others: &mut Gathered,
+        receive: impl FnOnce(Result<Answer<D>, Failure>) + Send + 'static,
+    ) {
+        self.reply_to(|outcome| receive(outcome.and_then(|it| decode_answer::<D>(&it))));
+        // Its bytes are in this core's cache now, and one task wraps all of a shard's commands.
+        if self.proposal.has_attachments() {
+            self.proposal.0.digest = self.proposal.digest();
+        }
+        others.0.push((self.proposal, self.is_bulky));
+    }
+
     /// Sends it [inside](Self::inside) a layer that gives an answer of its own.
     pub fn outcome(self) -> impl Future<Output = Outcome> + Send + use<D> {
         let (outcome, told) = oneshot::channel();
@@ -264,8 +289,12 @@ impl<D: Database> Proposing<'_, D> {
     }
 
     fn then_encoded(mut self, receive: impl FnOnce(Outcome) + Send + 'static) {
-        self.proposal.redirect(|_| ReplyTo::new(receive));
+        self.reply_to(receive);
         self.shared.inbox.push(self.proposal, self.is_bulky, self.shared.peers.host().now());
+    }
+
+    fn reply_to(&mut self, receive: impl FnOnce(Outcome) + Send + 'static) {
+        self.proposal.redirect(|_| ReplyTo::new(receive));
     }
 }
 

@@ -56,7 +56,7 @@ pub use entry::{Addressed, Entry, Passage, Tag};
 pub use errors::{Failure, FailureKind, Fault, Outcome};
 pub use feature::Feature;
 pub use feed::{Feed, Played};
-pub use handle::{Handle, Proposing};
+pub use handle::{Gathered, Handle, Proposing};
 pub use held_view::HeldView;
 pub use holds::{Holds, RecordKey};
 pub use job_rows::JobRows;

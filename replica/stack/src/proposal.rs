@@ -16,6 +16,8 @@ use crate::{
 
 /// Left free in front of a body, so that wrapping it does not move it.
 const HEADROOM: usize = 64;
+/// For the length of each part that is joined.
+const HEADROOM_A_PART: usize = 3;
 
 /// It is boxed, since it passes through several queues.
 pub struct Proposal(pub(crate) Box<Draft>);
@@ -115,18 +117,20 @@ impl Drop for Receiver {
 impl Proposal {
     /// A proposal whose body is `parts`, end to end. Nobody waits for it yet.
     pub fn joining<'a>(parts: impl Iterator<Item = &'a [u8]> + Clone) -> Self {
+        let count = parts.clone().count();
+        let headroom = if count > 1 { 2 * HEADROOM + count * HEADROOM_A_PART } else { HEADROOM };
         let mut buffer =
-            Vec::with_capacity(HEADROOM + parts.clone().map(<[u8]>::len).sum::<usize>());
-        buffer.resize(HEADROOM, 0);
+            Vec::with_capacity(headroom + parts.clone().map(<[u8]>::len).sum::<usize>());
+        buffer.resize(headroom, 0);
         parts.for_each(|part| buffer.extend_from_slice(part));
-        Self::after_headroom(buffer)
+        Self::starting_at(headroom, buffer)
     }
 
     pub(crate) fn of(tag: Tag, body: &impl Serialize) -> Self {
         let mut buffer = Vec::with_capacity(HEADROOM + wire::size(&(tag, body)));
         buffer.resize(HEADROOM, 0);
         wire::encode_into(&(tag, body), &mut buffer);
-        Self::after_headroom(buffer)
+        Self::starting_at(HEADROOM, buffer)
     }
 
     /// `dataset` is for a command that names no place.
@@ -149,10 +153,10 @@ impl Proposal {
         self.bytes().first_chunk().copied().map(Tag)
     }
 
-    fn after_headroom(buffer: Vec<u8>) -> Self {
+    fn starting_at(start: usize, buffer: Vec<u8>) -> Self {
         Self(Box::new(Draft {
             buffer,
-            start: HEADROOM,
+            start,
             subject: None,
             attachments: Attachments::default(),
             lacks_layer: false,
@@ -166,6 +170,11 @@ impl Proposal {
             digest: None,
             unwrapped: None,
         }))
+    }
+
+    /// A hint that it is about to be wrapped. It was most likely made on another core.
+    pub(crate) fn prefetch(&self) {
+        stratum_store::prefetch_bytes(&self.0.buffer);
     }
 
     /// If it is postponed, it goes back to that replica as it is now.

@@ -1,5 +1,6 @@
 //! The player and the proposer, with no layers.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use stratum_stack::{
     Abort, Attachment, Caller, Condition, Database, Direction, FailureKind, Fault, Layer, Parts,
     Position, Read, Stack, Txn,
 };
+use stratum_store::{Buffered, MemoryStore};
 use stratum_types::{ClientId, NodeId};
 
 const ONE: Add = Add { counter: 7, amount: 1 };
@@ -60,6 +62,57 @@ fn a_write_through_one_replica_is_read_at_another() {
         assert_eq!(shard.database::<Counters>(1).propose(&ONE).await, Ok(Ok(1)));
         let view = shard.database::<Counters>(2).read().await.unwrap();
         assert_eq!(Counters::get(&view, 7), Ok(1));
+    });
+}
+
+#[test]
+fn batches_that_are_written_behind_apply_are_seen_whole_and_give_the_same_rows_and_answers() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let buffered_on_one = |mut parts: Parts| {
+            if parts.peers.me() == NodeId(1) {
+                let host = parts.peers.host();
+                let below = MemoryStore::open(host.disk(), "below").unwrap();
+                parts.store = Arc::new(Buffered::new(host.clone(), below, 1 << 20));
+            }
+            bare(parts)
+        };
+        let shard = TestShard::start(&sim, 3, buffered_on_one).await;
+        let lister = shard.database::<Lister>(1);
+        // Each leaves a few keys as they were, and deletes so many that apply batches are short.
+        let commands = Vec::from_iter((0..60u8).map(|round| {
+            let changed = (0..200u8).filter(|key| key % 60 != round);
+            Vec::from_iter(changed.map(|key| (key, (key % 3 == round % 3).then_some(round))))
+        }));
+        let (mut rows, mut states) = (std::collections::BTreeMap::new(), vec![Vec::new()]);
+        for command in &commands {
+            for &(key, value) in command {
+                rows.remove(&key);
+                rows.extend(value.map(|value| (key, value)));
+            }
+            states.push(Vec::from_iter(rows.clone()));
+        }
+
+        shard.log.set_cut_off(NodeId(1), true);
+        for command in &commands[..50] {
+            shard.database::<Lister>(2).propose(command).await.unwrap().unwrap();
+        }
+        shard.heal();
+        let (mut status, mut seen) = (shard.replica(1).status(), 0);
+        while seen < 50 {
+            let view = lister.read_stale().unwrap();
+            let found = view.range(&[], None, Direction::Forward).map(Result::unwrap);
+            let found = Vec::from_iter(found.map(|(key, value)| (key[0], value[0])));
+            seen += states[seen..].iter().position(|it| *it == found).expect("a whole state");
+            let _ = lister.host().timeout(Duration::from_millis(1), status.changed()).await;
+        }
+        assert!(sim.marks()["store.wrote_behind"] > 10);
+
+        let answers = join_all(commands[50..].iter().map(|it| lister.propose(it).into_future()));
+        for (answer, state) in answers.await.into_iter().zip(&states[51..]) {
+            assert_eq!(&answer.unwrap().unwrap()[0], state);
+        }
+        shard.assert_same_contents(1, 2).await;
     });
 }
 

@@ -46,6 +46,15 @@ pub(crate) fn retry_if_damaged<T>(
 /// A key and its new value, or `None` to delete it.
 pub type Change<'a> = (&'a [u8], Option<&'a [u8]>);
 
+/// The changes of one write, which never change again, and which any thread may read.
+pub trait WriteBatch: Send + Sync {
+    /// The key's new value or its deletion, if it has a change.
+    fn get(&self, key: &[u8]) -> Option<Option<&[u8]>>;
+
+    /// In the order of their keys, each once, from this key on.
+    fn changes_from(&self, key: &[u8]) -> Box<dyn Iterator<Item = Change<'_>> + '_>;
+}
+
 pub(crate) type Changes = Vec<(Bytes, Option<Bytes>)>;
 
 pub(crate) fn owned<'a>(changes: impl Iterator<Item = Change<'a>>) -> Changes {
@@ -74,6 +83,11 @@ pub trait Store: Any + Send + Sync {
 
     /// Makes all of the changes or none. Keys come in order, each once. It may wait for the disk.
     fn write(&self, changes: &mut dyn Iterator<Item = Change>) -> Result<(), StoreError>;
+
+    /// A `write` that may leave most of its work to another thread. Every later call finds all of it made.
+    fn write_behind(&self, batch: Arc<dyn WriteBatch>) -> Result<(), StoreError> {
+        self.write(&mut batch.changes_from(&[]))
+    }
 
     /// A `write` that makes no change unless `check` passes. That is given the sum of the rows'
     /// checksums, as found in the store's own copy, so it can tell whether any changed on the way.

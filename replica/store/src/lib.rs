@@ -19,10 +19,11 @@ mod rocks;
 mod row_sum;
 mod unreadable;
 
-pub use buffered::{BufferPool, Buffered};
+pub use buffered::{BufferPool, Buffered, prefetch_bytes};
 pub use contract::{
     COMPACTION_BYTES_MAX, Change, Checkpoint, CheckpointFile, ColdRows, Direction, END_OF_KEYS,
-    Footprint, Incoming, Lookup, Rows, Scrub, Snapshot, Store, StoreError, is_bad_sector,
+    Footprint, Incoming, Lookup, Rows, Scrub, Snapshot, Store, StoreError, WriteBatch,
+    is_bad_sector,
 };
 pub use memory::MemoryStore;
 pub use merge::merge;

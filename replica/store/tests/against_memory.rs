@@ -10,8 +10,8 @@ use rand::{Rng, SeedableRng};
 use stratum_host::Host;
 use stratum_host::sim::Sim;
 use stratum_store::{
-    BufferPool, Buffered, ColdRows, Direction, END_OF_KEYS, Lookup, MemoryStore, Snapshot, Store,
-    StoreError,
+    BufferPool, Buffered, Change, ColdRows, Direction, END_OF_KEYS, Lookup, MemoryStore, Snapshot,
+    Store, StoreError, WriteBatch,
 };
 
 const CACHE_BYTES: [usize; 4] = [0, 20 << 10, 100 << 10, 16 << 20];
@@ -38,6 +38,19 @@ struct Snapshots {
     model: Arc<dyn Snapshot>,
 }
 
+struct Batch(BTreeMap<Vec<u8>, Option<Vec<u8>>>);
+
+impl WriteBatch for Batch {
+    fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
+        self.0.get(key).map(Option::as_deref)
+    }
+
+    fn changes_from(&self, key: &[u8]) -> Box<dyn Iterator<Item = Change<'_>> + '_> {
+        Box::new(self.0.range(key.to_vec()..).map(|(key, value)| (&key[..], value.as_deref())))
+    }
+}
+
+/// Half of the writes are left behind.
 fn write(stores: [&dyn Store; 2], random: &mut StdRng) {
     let deleted = [0.05, 0.3, 0.9][random.random_range(0..3)];
     let changes = BTreeMap::from_iter((0..random.random_range(0..30)).map(|_| {
@@ -45,8 +58,12 @@ fn write(stores: [&dyn Store; 2], random: &mut StdRng) {
         let value = random.random::<u64>().to_le_bytes().repeat(words);
         (key(random), (!random.random_bool(deleted)).then_some(value))
     }));
+    let batch = Arc::new(Batch(changes));
     for store in stores {
-        store.write(&mut changes.iter().map(|(key, value)| (&key[..], value.as_deref()))).unwrap();
+        match batch.0.len() % 2 {
+            0 => store.write(&mut batch.changes_from(&[])).unwrap(),
+            _ => store.write_behind(batch.clone()).unwrap(),
+        }
     }
 }
 
@@ -180,4 +197,16 @@ fn readers_on_real_threads_agree_while_they_cache_and_evict_and_others_write_and
             [&tested, &model].map(|it| it.range(&[], END_OF_KEYS, Direction::Forward));
         assert!(found.eq(expected));
     }
+}
+
+#[test]
+fn a_flush_has_the_write_that_was_still_behind() {
+    let sim = Sim::new(0);
+    let host = sim.machine("n1").boot();
+    let open = || MemoryStore::open(host.disk(), "store").unwrap();
+    let store = Buffered::new(host.clone(), open(), 1 << 20);
+    // The simulation is not running, so no other thread inserts it.
+    store.write_behind(Arc::new(Batch([(b"key".into(), Some(b"value".into()))].into()))).unwrap();
+    store.flush().unwrap();
+    assert_eq!(open().snapshot().get(b"key"), Ok(Some("value".into())));
 }

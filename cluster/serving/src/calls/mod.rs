@@ -19,7 +19,9 @@ use std::task::{Context, Poll};
 
 use futures::FutureExt;
 use stratum_host::{FutureSet, Instant};
-use stratum_stack::{Answer, Attachments, Database, Dataset, Failure, Handle, Place, View};
+use stratum_stack::{
+    Answer, Attachments, Database, Dataset, Failure, Gathered, Handle, Place, View,
+};
 use stratum_types::{LogId, Position};
 
 pub use self::debts::Owed;
@@ -92,6 +94,7 @@ struct Local<Q: Query> {
     replica: Handle<Q::Database>,
     /// They will share a barrier.
     reads: Vec<Read<Q>>,
+    writes: Gathered,
 }
 
 /// What a wait ended with.
@@ -178,7 +181,7 @@ impl<Q: Query> Calls<Q> {
         let turn = self.turn.get_or_insert_with(|| Turn::begin(&self.served));
         let (arrived, place, read) = (turn.began, query.place(), Read { owed, work: query });
         match (turn.route(&self.served, place), self.later_reads.get_or_insert_default()) {
-            (Ok(Local { replica, reads }), later) => {
+            (Ok(Local { replica, reads, .. }), later) => {
                 reads.extend(later.join(replica.replica().shard(), came, read));
             }
             (Err(path), _) => self.reads_elsewhere.push(Waiting { read, path, arrived }),
@@ -192,7 +195,9 @@ impl<Q: Query> Calls<Q> {
         let write = self.served.write(command, attachments);
         match turn.route(&self.served, place) {
             _ if self.served.awaits_delivery(&write) => self.write_after_delivery(owed, write),
-            Ok(local) => self.writes.propose(&self.served, &local.replica, owed, write, made),
+            Ok(Local { replica, writes, .. }) => {
+                self.writes.propose(&self.served, (replica, writes), owed, write, made)
+            }
             Err(path) => self.write_elsewhere(owed, write, path, deadline),
         }
     }
@@ -244,12 +249,13 @@ impl<Q: Query> Calls<Q> {
         pin!(tokio::task::unconstrained(self.waits.next())).poll(context)
     }
 
-    /// Sends each shard's reads to one barrier.
+    /// Sends each shard's writes together, and its reads to one barrier.
     fn end_turn(&mut self) {
         let Some(Turn { deadline, calls, destinations, .. }) = self.turn.take() else { return };
         self.served.shared.counters.calls.inc_by(calls);
         for destination in destinations.into_values() {
-            let Destination::Here(Local { replica, reads }) = destination else { continue };
+            let Destination::Here(Local { replica, reads, writes }) = destination else { continue };
+            replica.send_all(writes);
             if let Some(later) = &mut self.later_reads
                 && let Some((from, ready)) = later.take_ready(replica.replica().shard())
             {
@@ -391,7 +397,9 @@ impl<Q: Query> Turn<Q> {
         self.calls += 1;
         let shard = self.shard_of(served, place).ok_or(Path::Refresh)?;
         let find = || match served.fit_replica(shard) {
-            Some(replica) => Destination::Here(Local { replica, reads: Vec::new() }),
+            Some(replica) => {
+                Destination::Here(Local { replica, reads: Vec::new(), writes: Gathered::default() })
+            }
             None => Destination::Elsewhere(Arc::new(served.detour(shard))),
         };
         match self.destinations.entry(shard).or_insert_with(find) {

@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use stratum_access::Charge;
 use stratum_host::{Host, Instant};
-use stratum_stack::{Answer, Caller, Database, Failure, FailureKind, Handle};
+use stratum_stack::{Answer, Caller, Database, Failure, FailureKind, Gathered, Handle};
 use stratum_types::{LogId, wire};
 
 use super::debts::Payer;
@@ -19,13 +19,17 @@ use crate::propose::Write;
 use crate::{Query, Served};
 
 type Outcome<D> = Result<Answer<D>, Failure>;
+/// Each with its write's number, and its size.
+type Outcomes<D> = VecDeque<(u64, usize, Outcome<D>)>;
 
 pub(super) struct Writes<D: Database> {
     /// By the order of proposal, which is also that of their deadlines.
-    in_flight: BTreeMap<u64, InFlight<D>>,
+    in_flight: BTreeMap<u64, Box<InFlight<D>>>,
     proposed: u64,
     /// From the first write on.
     mailbox: Option<Arc<Mutex<Mailbox<D>>>>,
+    /// From the mailbox, so that no player waits while they are answered. It still pays for them.
+    taken: Outcomes<D>,
     caller: Option<Caller>,
     /// Set for the deadline of what was the oldest write then.
     alarm: Option<BoxFuture<'static, ()>>,
@@ -44,8 +48,7 @@ pub(super) struct InFlight<D: Database> {
 
 /// Where players leave outcomes.
 struct Mailbox<D: Database> {
-    /// Each with its write's number, and its size.
-    outcomes: VecDeque<(u64, usize, Outcome<D>)>,
+    outcomes: Outcomes<D>,
     reader: Option<Waker>,
     /// The outcomes come whether or not the client is reading.
     charge: Charge,
@@ -55,24 +58,30 @@ impl<D: Database> Mailbox<D> {
     fn push(&mut self, number: u64, outcome: Outcome<D>) {
         // What is this small was paid for with the call, and need not touch the account.
         let bytes = Some(wire::size(&outcome)).filter(|&bytes| bytes > 64).unwrap_or(0);
-        self.charge.set(self.charge.bytes() + bytes);
+        if bytes > 0 {
+            self.charge.set(self.charge.bytes() + bytes);
+        }
         self.outcomes.push_back((number, bytes, outcome));
         if let Some(reader) = self.reader.take() {
             reader.wake();
         }
     }
 
-    fn pop(&mut self) -> Option<(u64, Outcome<D>)> {
-        let (number, bytes, outcome) = self.outcomes.pop_front()?;
+    /// Moves all to `taken`, which must be empty. If there are none, the next one wakes the task.
+    fn take_all(&mut self, taken: &mut Outcomes<D>, context: &Context) {
+        std::mem::swap(&mut self.outcomes, taken);
+        self.reader = taken.is_empty().then(|| context.waker().clone());
+    }
+
+    fn uncharge(&mut self, bytes: usize) {
         self.charge.set(self.charge.bytes() - bytes);
-        Some((number, outcome))
     }
 }
 
 impl<D: Database> Default for Writes<D> {
     fn default() -> Self {
-        let (in_flight, proposed, mailbox, caller, alarm, moved, held) = Default::default();
-        Self { in_flight, proposed, mailbox, caller, alarm, moved, held }
+        let (in_flight, proposed, mailbox, taken, caller, alarm, moved, held) = Default::default();
+        Self { in_flight, proposed, mailbox, taken, caller, alarm, moved, held }
     }
 }
 
@@ -80,7 +89,7 @@ impl<D: Database> Writes<D> {
     pub fn propose(
         &mut self,
         served: &Served<D>,
-        replica: &Handle<D>,
+        (replica, others): (&Handle<D>, &mut Gathered),
         owed: Owed,
         job: Write<D>,
         made: Instant,
@@ -95,8 +104,8 @@ impl<D: Database> Writes<D> {
         let proposing =
             job.prepare(served, replica, made).wanted_by(self.caller.get_or_insert_default());
         let (shard, deadline) = (replica.replica().shard(), made + served.patience);
-        self.in_flight.insert(number, InFlight { owed, deadline, shard, job });
-        proposing.then(move |outcome| mailbox.lock().push(number, outcome));
+        self.in_flight.insert(number, Box::new(InFlight { owed, deadline, shard, job }));
+        proposing.then_among(others, move |outcome| mailbox.lock().push(number, outcome));
     }
 
     /// Replies to the writes that have ended or are overdue. Unless that fills the turn, the task
@@ -110,20 +119,24 @@ impl<D: Database> Writes<D> {
         let Some(mailbox) = self.mailbox.as_ref().filter(|_| !self.in_flight.is_empty()) else {
             return;
         };
-        let mut mailbox = mailbox.lock();
-        while let Some((number, outcome)) = mailbox.pop() {
+        loop {
+            if self.taken.is_empty() {
+                mailbox.lock().take_all(&mut self.taken, context);
+            }
+            let Some((number, bytes, outcome)) = self.taken.pop_front() else { break };
+            if bytes > 0 {
+                mailbox.lock().uncharge(bytes);
+            }
             let Some(write) = self.in_flight.remove(&number) else { continue };
             match outcome {
-                Err(Failure { kind: FailureKind::Moved, .. }) => self.moved.push(write),
-                Err(Failure { kind: FailureKind::Held, .. }) => self.held.push(write),
+                Err(Failure { kind: FailureKind::Moved, .. }) => self.moved.push(*write),
+                Err(Failure { kind: FailureKind::Held, .. }) => self.held.push(*write),
                 outcome => payer.written(write.owed, outcome),
             }
             if payer.is_full() {
                 return;
             }
         }
-        mailbox.reader = Some(context.waker().clone());
-        drop(mailbox);
         while let Some(owed) = self.next_overdue(host, context) {
             host.mark("serving.write_overdue");
             payer.fail(owed, &unconfirmed());

@@ -22,7 +22,7 @@ type Checked = Result<(), Failure>;
 
 /// A write with more fields than these is far over its limits. A mutation has up to four besides
 /// its columns and its own field in the write.
-const WRITE_FIELDS_MAX: usize = 2 * MUTATIONS_MAX;
+pub(super) const WRITE_FIELDS_MAX: usize = 2 * MUTATIONS_MAX;
 pub(super) const NESTED_FIELDS_MAX: usize = WRITE_COLUMNS_MAX + 6 * MUTATIONS_MAX;
 /// The way from a `Call` to its write, that one's mutations, and their puts and updates.
 pub(super) const IN_CALL: &[&[u32]] = &[&[4, 5], &[3], &[3, 6], &[]];

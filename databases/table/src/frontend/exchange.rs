@@ -23,6 +23,7 @@ use super::metering::{self, Admission, Grouping};
 use super::outbox::Outbox;
 use super::plain_get::PlainGet;
 use super::plain_look_up::PlainLookUp;
+use super::plain_put::PlainPut;
 use super::reads::Read;
 use super::writes::Prepared;
 use super::{
@@ -141,6 +142,43 @@ impl Exchange {
         let (held, counted) = (bytes + COLUMN_BYTES, Call { bytes, ..Effect::Read.on(b"") });
         self.admit_read(call.tag, held, counted, || Read::entries(Arc::new(look_up)));
         true
+    }
+
+    /// The same, for a put.
+    pub fn admit_plain_put(&mut self, put: &PlainPut, bytes: usize) -> bool {
+        let PlainPut { tag, partition, sort, .. } = *put;
+        // It is put back, which costs less than to count one more owner of it on every core.
+        let Some(table) = self.known(put.table).is_some().then(|| self.last_table.take()).flatten()
+        else {
+            return false;
+        };
+        let attached = rights::may_write(&self.permit, &self.last_name, Keys::One(partition))
+            .then(|| writes::attachments(&self.frontend, &self.permit, &table, (&put.id, &None)));
+        let attached = attached.and_then(Result::ok);
+        let is_taken = attached.is_some();
+        if let Some((attachments, unclaimed)) = attached {
+            let held = bytes + MUTATION_BYTES + put.column_count() * COLUMN_BYTES;
+            match self.calls.admit(tag, held, true) {
+                Some(owed) => {
+                    let mut owed = owed.arrived_at(self.arrived);
+                    let call = Effect::Write.on(partition);
+                    let call = Call { table: &self.last_name, row: sort, bytes, ..call };
+                    let checked = self.served().meter().check(&mut owed.ticket, call);
+                    let command = put.to_command(table.id);
+                    let write = Prepared { command, attachments, unclaimed };
+                    match Admission::of(checked.map(|()| Default::default()), put.id.is_some()) {
+                        Admission::Granted(_) => self.send(owed, write, None, &table),
+                        Admission::OnlyIfRetry(why) => self.send(owed, write, Some(why), &table),
+                        Admission::Refused(why) => {
+                            self.outbox.refuse(self.calls.withdraw(owed), why)
+                        }
+                    }
+                }
+                None => self.outbox.shed(tag),
+            }
+        }
+        self.last_table = Some(table);
+        is_taken
     }
 
     /// For one of the last table that has passed its checks, and takes `held` bytes of memory.
@@ -295,17 +333,28 @@ impl Exchange {
                 writes::prepare_conditional(&self.frontend, permit, table, write)
             }
         };
-        match (prepared, refusal) {
-            (Ok(Prepared { command, attachments, .. }), Some(why)) => {
-                self.calls.recall(owed, command, attachments, why)
+        match prepared {
+            Ok(write) => self.send(owed, write, refusal, table),
+            Err(failure) => self.outbox.refuse(self.calls.withdraw(owed), failure),
+        }
+    }
+
+    /// With a quota's `refusal`, it only asks for the answer to an earlier try.
+    fn send(
+        &mut self,
+        owed: Owed,
+        write: Prepared,
+        refusal: Option<stratum_stack::Failure>,
+        table: &Dataset,
+    ) {
+        if let Some(why) = refusal {
+            return self.calls.recall(owed, write.command, write.attachments, why);
+        }
+        match self.may_change_global_index(table, &write.command) {
+            false if write.unclaimed.is_none() => {
+                self.calls.propose(owed, write.command, write.attachments)
             }
-            (Ok(write), None) => match self.may_change_global_index(table, &write.command) {
-                false if write.unclaimed.is_none() => {
-                    self.calls.propose(owed, write.command, write.attachments)
-                }
-                is_indexed => self.write_in_steps(owed, write, is_indexed),
-            },
-            (Err(failure), _) => self.outbox.refuse(self.calls.withdraw(owed), failure),
+            is_indexed => self.write_in_steps(owed, write, is_indexed),
         }
     }
 

@@ -9,14 +9,14 @@ use stratum_table_api::fields::{take, take_integer};
 use super::plain_get::CALL_TAG;
 
 const CALL_SCAN: u32 = 3;
-const CALL_WRITE: u32 = 4;
+pub(super) const CALL_WRITE: u32 = 4;
 const CALL_CONDITIONAL_WRITE: u32 = 5;
 const CALL_TRANSACT: u32 = 6;
-const WRITE_TABLE: u32 = 1;
-const WRITE_ID: u32 = 2;
-const WRITE_MUTATION: u32 = 3;
-const MUTATION_KEY: u32 = 1;
-const MUTATION_PUT: u32 = 3;
+pub(super) const WRITE_TABLE: u32 = 1;
+pub(super) const WRITE_ID: u32 = 2;
+pub(super) const WRITE_MUTATION: u32 = 3;
+pub(super) const MUTATION_KEY: u32 = 1;
+pub(super) const MUTATION_PUT: u32 = 3;
 const MUTATION_DELETE: u32 = 5;
 
 pub(super) fn kind_of(mut call: &[u8]) -> Kind {

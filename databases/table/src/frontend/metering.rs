@@ -21,6 +21,16 @@ pub(super) enum Admission {
     Refused(pb::Failure),
 }
 
+impl Admission {
+    pub fn of(checked: Result<Tickets, OverLimit>, has_id: bool) -> Self {
+        match checked {
+            Ok(tickets) => Self::Granted(tickets),
+            Err(OverLimit { failure, retry_after: None }) if has_id => Self::OnlyIfRetry(failure),
+            Err(over) => Self::Refused(refusal(over)),
+        }
+    }
+}
+
 /// How an exchange's calls belong together.
 pub(super) enum Grouping {
     Separate,
@@ -79,11 +89,7 @@ fn admit(
             (served.meter().check_parts(first, &calls), id.is_some())
         }
     };
-    match checked {
-        Ok(tickets) => Admission::Granted(tickets),
-        Err(OverLimit { failure, retry_after: None }) if has_id => Admission::OnlyIfRetry(failure),
-        Err(over) => Admission::Refused(refusal(over)),
-    }
+    Admission::of(checked, has_id)
 }
 
 pub(super) fn refusal(OverLimit { failure, retry_after }: OverLimit) -> pb::Failure {

@@ -19,6 +19,7 @@ mod outbox;
 mod pipeline;
 mod plain_get;
 mod plain_look_up;
+mod plain_put;
 mod reads;
 mod restoring;
 mod rights;

@@ -20,6 +20,7 @@ use super::exchange::Exchange;
 use super::kinds::kind_of;
 use super::plain_get::PlainGet;
 use super::plain_look_up::PlainLookUp;
+use super::plain_put::PlainPut;
 use super::{FIELD_TIME, Frontend, checks};
 
 /// The calls taken in one turn share their barriers, whichever messages they came in.
@@ -154,7 +155,7 @@ impl Pipeline {
                     exchange.shed(TagOnly::decode(call)?.tag);
                 } else {
                     (served, bytes) = (served + 1, bytes + call.len());
-                    if !admit_in_place(exchange, call) {
+                    if !admit_in_place(exchange, call, &message.calls) {
                         *wide_write = admit(exchange, message.calls.slice_ref(call))?;
                     }
                 }
@@ -181,11 +182,15 @@ fn sort_calls(mut message: &[u8], note: &mut dyn FnMut(Kind, usize)) {
 
 /// Says whether the call was of a kind that needs no decoding.
 #[inline]
-fn admit_in_place(exchange: &mut Exchange, call: &[u8]) -> bool {
-    match PlainGet::parse(call) {
-        Some(get) => exchange.admit_plain(&get, call.len()),
-        None => PlainLookUp::parse(call)
-            .is_some_and(|look_up| exchange.admit_plain_look_up(&look_up, call.len())),
+fn admit_in_place(exchange: &mut Exchange, call: &[u8], message: &Bytes) -> bool {
+    static SW: std::sync::LazyLock<bool> =
+        std::sync::LazyLock::new(|| std::env::var("SW_NOPLAIN").is_ok());
+    if let Some(get) = PlainGet::parse(call) {
+        exchange.admit_plain(&get, call.len())
+    } else if !*SW && let Some(put) = PlainPut::parse(call, message) {
+        exchange.admit_plain_put(&put, call.len())
+    } else {
+        PlainLookUp::parse(call).is_some_and(|it| exchange.admit_plain_look_up(&it, call.len()))
     }
 }
 

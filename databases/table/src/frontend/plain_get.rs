@@ -6,8 +6,8 @@ pub(super) const CALL_TAG: u32 = 1;
 const CALL_GET: u32 = 2;
 const GET_TABLE: u32 = 1;
 const GET_KEY: u32 = 2;
-const KEY_PARTITION: u32 = 1;
-const KEY_SORT: u32 = 2;
+pub(super) const KEY_PARTITION: u32 = 1;
+pub(super) const KEY_SORT: u32 = 2;
 
 pub(super) struct PlainGet<'a> {
     pub tag: u64,

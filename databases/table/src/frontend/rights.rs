@@ -78,6 +78,12 @@ pub(super) fn may_read(permit: &Permit, name: &str, keys: Keys) -> bool {
     permit.allows(Right::Read, Resource { database: Table::NAME, name, keys })
 }
 
+/// Likewise.
+#[inline]
+pub(super) fn may_write(permit: &Permit, name: &str, keys: Keys) -> bool {
+    permit.allows(Right::Write, Resource { database: Table::NAME, name, keys })
+}
+
 #[inline]
 pub(super) fn table(permit: &Permit, right: Right, name: &str, keys: Keys) -> Result<(), Failure> {
     let checked = permit.check(right, Resource { database: Table::NAME, name, keys });

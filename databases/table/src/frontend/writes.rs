@@ -34,12 +34,18 @@ pub(super) fn prepare(
 ) -> Result<Prepared, pb::Failure> {
     let (attachments, unclaimed) =
         attachments(frontend, permit, dataset, (&write.id, &write.fence))?;
-    let first_key = write.mutations.first().and_then(|first| first.key.as_ref());
-    let partition = first_key.map(|key| key.partition.clone()).unwrap_or_default();
-    let mutations = write.mutations.into_iter().map(mutation);
-    let mutations = mutations.collect::<Result<_, _>>()?;
-    let command = Command::Write { table: dataset.id, partition, mutations };
+    let command = unconditional(dataset.id, write.mutations)?;
     Ok(Prepared { command, attachments, unclaimed })
+}
+
+pub(super) fn unconditional(
+    table: DatasetId,
+    mutations: Vec<pb::Mutation>,
+) -> Result<Command, pb::Failure> {
+    let first_key = mutations.first().and_then(|first| first.key.as_ref());
+    let partition = first_key.map(|key| key.partition.clone()).unwrap_or_default();
+    let mutations = mutations.into_iter().map(mutation).collect::<Result<_, _>>()?;
+    Ok(Command::Write { table, partition, mutations })
 }
 
 /// The same for a `ConditionalWrite`.

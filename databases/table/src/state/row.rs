@@ -13,6 +13,7 @@ use stratum_table_api::{fields, pb};
 use super::cells::Cells;
 
 const ROW_KEY: u32 = 1;
+const ROW_COLUMN: u32 = 2;
 const ROW_VERSION: u32 = 3;
 const ROW_EXPIRY: u32 = 4;
 const KEY_PARTITION: u32 = 1;
@@ -25,6 +26,13 @@ pub struct Columns<B = Bytes>(pub(super) B);
 impl Columns {
     pub fn encode(columns: BTreeMap<String, pb::Value>) -> Self {
         Self(pb::Row { columns, ..pb::Row::default() }.encode_to_vec().into())
+    }
+
+    /// From the entries of a map, each as [`encode`](Self::encode) would write it, and in its order.
+    pub(crate) fn of_entries<'a>(entries: impl Iterator<Item = &'a [u8]> + Clone) -> Self {
+        let mut bytes = Vec::with_capacity(entries.clone().map(|it| fields::size(it.len())).sum());
+        entries.for_each(|entry| fields::put(ROW_COLUMN, entry, &mut bytes));
+        Self(bytes.into())
     }
 
     pub fn bytes(&self) -> usize {

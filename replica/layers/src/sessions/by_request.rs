@@ -20,8 +20,9 @@ pub(super) struct ByRequest<T> {
 struct Group<T> {
     /// A bit for each number that has a value.
     members: Members,
-    /// Highest first. A session that writes to many shards has few neighbours on each.
-    values: SmallVec<[T; 1]>,
+    /// Lowest first, after a `None` for each that has left. So none moves while they come and go in
+    /// order. A session that writes to many shards has few neighbours on each.
+    values: SmallVec<[Option<T>; 1]>,
 }
 
 impl<T> Default for Group<T> {
@@ -40,7 +41,7 @@ impl<T> Group<T> {
     /// The request's bit, and where its value is or belongs.
     fn place(&self, request: u64) -> (Members, usize) {
         let offset = request % GROUP_NUMBERS;
-        (1 << offset, (self.members >> offset >> 1).count_ones() as usize)
+        (1 << offset, self.values.len() - (self.members >> offset).count_ones() as usize)
     }
 }
 
@@ -52,7 +53,7 @@ impl<T> ByRequest<T> {
     pub fn get(&self, request: u64) -> Option<&T> {
         let group = self.groups.get(request / GROUP_NUMBERS)?;
         let (bit, at) = group.place(request);
-        (group.members & bit != 0).then(|| &group.values[at])
+        (group.members & bit != 0).then(|| group.values[at].as_ref())?
     }
 
     /// A request's first value stands.
@@ -61,7 +62,12 @@ impl<T> ByRequest<T> {
         let (bit, at) = group.place(request);
         if group.members & bit == 0 {
             group.members |= bit;
-            group.values.insert(at, value);
+            if group.values.len() == group.values.capacity() {
+                group
+                    .values
+                    .reserve_exact((3 * group.values.len()).min(GROUP_NUMBERS as usize / 2));
+            }
+            group.values.insert(at, Some(value));
             self.len += 1;
         }
     }
@@ -73,7 +79,8 @@ impl<T> ByRequest<T> {
 
     pub fn pop_lowest(&mut self) -> Option<T> {
         let group = self.groups.get_or_default(self.groups.lowest()?.0);
-        let value = group.values.pop();
+        let (_, lowest) = group.place(0);
+        let value = group.values[lowest].take();
         group.members &= group.members - 1;
         if group.members == 0 {
             self.groups.remove_lowest();
@@ -86,7 +93,7 @@ impl<T> ByRequest<T> {
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (u64, &mut T)> {
         self.groups.iter_mut().flat_map(|(number, Group { members, values })| {
             let mut left = *members;
-            values.iter_mut().rev().map(move |value| {
+            values.iter_mut().flatten().map(move |value| {
                 let offset = u64::from(left.trailing_zeros());
                 left &= left - 1;
                 (number * GROUP_NUMBERS + offset, value)

@@ -12,13 +12,13 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stratum_host::WallTime;
-use stratum_store::{Change, Direction, Lookup, Snapshot, StoreError, merge};
+use stratum_store::{Change, Direction, Lookup, Snapshot, StoreError, WriteBatch, merge};
 use stratum_types::{Mark, Position, wire};
 
 pub use self::for_layers::{LayerTxn, Tally};
 pub use self::time::Dating;
 use self::time::EntryTime;
-use self::writes::Writes;
+use self::writes::{Finished, Writes};
 use super::read::{StoreKey, open_range, store_key, store_range, untag};
 use super::{Meter, PLAYER, RangeCache, work};
 use crate::{
@@ -40,6 +40,8 @@ pub struct Txn {
     /// Whose keyspace is in use.
     owner: Tag,
     writes: Writes,
+    /// The writes that the store was given to finish: the last apply batch's, and this one's.
+    handed_over: [Option<Arc<Finished>>; 2],
     /// Where this entry's part of `writes` begins.
     entry_began: usize,
     deletions: usize,
@@ -73,6 +75,7 @@ pub(crate) struct Leftovers {
     range_cache: RangeCache,
     /// None, but with their memory.
     writes: Writes,
+    handed_over: Option<Arc<Finished>>,
     cold_rows: u64,
 }
 
@@ -285,6 +288,7 @@ impl Txn {
             base,
             owner: PLAYER,
             writes: Writes::default(),
+            handed_over: [None, None],
             entry_began: 0,
             deletions: 0,
             meter: Meter::default(),
@@ -377,13 +381,29 @@ impl Txn {
     pub(crate) fn into_leftovers(self) -> Leftovers {
         let mut range_cache = self.range_cache.into_inner();
         range_cache.follow(self.writes.latest());
-        Leftovers { range_cache, writes: self.writes.emptied(), cold_rows: self.cold_rows.get() }
+        // The store is done with the earlier, so two buffers take turns.
+        let [earlier, handed_over] = self.handed_over;
+        let spare = earlier.filter(|_| handed_over.is_some()).and_then(Arc::into_inner);
+        let writes = spare.map_or_else(|| self.writes.emptied(), Finished::emptied);
+        Leftovers { range_cache, writes, handed_over, cold_rows: self.cold_rows.get() }
     }
 
     /// Takes on what the last transaction left. It must not have been used yet.
-    pub(crate) fn reuse(&mut self, Leftovers { range_cache, writes, cold_rows }: Leftovers) {
+    pub(crate) fn reuse(&mut self, leftovers: Leftovers) {
+        let Leftovers { range_cache, writes, handed_over, cold_rows } = leftovers;
         self.cold_rows.set(cold_rows);
         (self.range_cache, self.writes) = (range_cache.into(), writes);
+        self.handed_over = [handed_over, None];
+    }
+
+    pub(crate) fn keys_changed(&self) -> usize {
+        self.writes.keys()
+    }
+
+    /// Its [changes](Self::changes), for another thread. It must not be read or written after this.
+    pub(crate) fn hand_over(&mut self) -> Arc<dyn WriteBatch> {
+        self.range_cache.get_mut().follow(self.writes.latest());
+        self.handed_over[1].insert(Arc::new(std::mem::take(&mut self.writes).finish())).clone()
     }
 
     /// The last write to each key, in key order.

@@ -34,6 +34,8 @@ impl Buffered {
         origin: &Self,
         changes: &mut dyn Iterator<Item = Change>,
     ) -> Result<(), StoreError> {
+        self.insert_behind();
+        origin.insert_behind();
         let _alone = self.0.writing_below.lock();
         self.forget_handover();
         origin.finish_handover()?;

@@ -30,6 +30,11 @@ impl Span {
     }
 }
 
+/// A hint that the start of these, up to a kilobyte, is about to be used.
+pub fn prefetch_bytes(bytes: &[u8]) {
+    Span::of(bytes).prefetch();
+}
+
 #[cfg(target_arch = "x86_64")]
 #[allow(unsafe_code)]
 fn prefetch(address: usize) {

@@ -6,12 +6,14 @@
 use std::cell::{Cell, OnceCell};
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
+use std::ops::Deref;
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
-use stratum_store::Change;
+use stratum_store::{Change, WriteBatch};
 
 use crate::Tag;
 use crate::state::read::StoreKey;
@@ -25,15 +27,27 @@ const TAG_BYTES: usize = size_of::<Tag>();
 
 /// A write is known by its number, which counts from zero in the order made.
 #[derive(Default)]
-pub(crate) struct Writes {
+pub(crate) struct WriteList {
     bytes: Vec<u8>,
     all: Vec<Write>,
     /// Each key's latest write. The hash is secret, so nothing may follow the order of this.
     latest: HashTable<usize>,
     hasher: RandomState,
+}
+
+#[derive(Default)]
+pub(crate) struct Writes {
+    list: WriteList,
     /// One of these two has the keys in order: the first while it has seen every write.
     ordered: OnceCell<Ordered>,
     ordered_earlier: Cell<Ordered>,
+}
+
+/// An apply batch's writes, once they are all made.
+pub(crate) struct Finished {
+    list: WriteList,
+    /// Whoever first needs them sorts them.
+    order: OnceLock<Vec<usize>>,
 }
 
 /// Its key and a short value are `bytes[start..key_end]` and `bytes[key_end..end]`.
@@ -75,104 +89,14 @@ impl Write {
     }
 }
 
-impl Writes {
+impl WriteList {
     pub fn len(&self) -> usize {
         self.all.len()
     }
 
-    pub fn put(&mut self, owner: Tag, key: &[u8], value: Bytes) {
-        match value.len() <= SHORT_BYTES_MAX {
-            true => _ = self.put_with(owner, key, |bytes| bytes.extend_from_slice(&value)),
-            false => self.add(owner, key, |_| Value::Long(value.into())),
-        }
-    }
-
-    /// The value is what `append` adds to the vector. Returns its length.
-    pub fn put_with(&mut self, owner: Tag, key: &[u8], append: impl FnOnce(&mut Vec<u8>)) -> usize {
-        let mut length = 0;
-        self.add(owner, key, |bytes| {
-            let start = bytes.len();
-            append(bytes);
-            length = bytes.len() - start;
-            match length <= SHORT_BYTES_MAX {
-                true => Value::Short,
-                false => Value::Long(Box::new(bytes.split_off(start).into())),
-            }
-        });
-        length
-    }
-
-    pub fn delete(&mut self, owner: Tag, key: &[u8]) {
-        self.add(owner, key, |_| Value::Deleted);
-    }
-
-    fn add(&mut self, owner: Tag, key: &[u8], value: impl FnOnce(&mut Vec<u8>) -> Value) {
-        self.outdate_order();
-        let (hash, number) = (self.hash(owner, key), self.len());
-        let Self { bytes, all, latest, .. } = self;
-        let start = bytes.len();
-        bytes.extend_from_slice(&owner.0);
-        bytes.extend_from_slice(key);
-        let (key_end, value) = (bytes.len(), value(bytes));
-        let is_same = |&other: &usize| all[other].key(bytes) == &bytes[start..key_end];
-        let replaces = match latest.entry(hash, is_same, |&other| all[other].hash) {
-            Entry::Occupied(mut entry) => Some(std::mem::replace(entry.get_mut(), number)),
-            Entry::Vacant(entry) => {
-                entry.insert(number);
-                None
-            }
-        };
-        if let Some(earlier) = replaces {
-            all[earlier].is_latest = false;
-        }
-        all.push(Write {
-            start,
-            key_end,
-            end: bytes.len(),
-            value,
-            hash,
-            replaces,
-            is_latest: true,
-        });
-    }
-
-    /// Takes back all but the first so many.
-    pub fn truncate(&mut self, count: usize) {
-        self.outdate_order();
-        let ordered = self.ordered_earlier.get_mut();
-        while self.all.len() > count
-            && let Some(write) = self.all.pop()
-        {
-            let number = self.all.len();
-            let entry = self.latest.find_entry(write.hash, |&other| other == number);
-            let mut entry = entry.expect("the last write is its key's latest");
-            match write.replaces {
-                Some(earlier) => (*entry.get_mut(), self.all[earlier].is_latest) = (earlier, true),
-                None => drop(entry.remove()),
-            }
-            if number < ordered.writes {
-                let key = write.key(&self.bytes);
-                match write.replaces {
-                    Some(earlier) => ordered.latest.insert(StoreKey::from_slice(key), earlier),
-                    None => ordered.latest.remove(key),
-                };
-                ordered.writes = number;
-            }
-            self.bytes.truncate(write.start);
-        }
-    }
-
-    /// None, with room for as many as this had.
-    pub fn emptied(self) -> Self {
-        let Self { mut bytes, mut all, mut latest, hasher, .. } = self;
-        bytes.clear();
-        bytes.shrink_to(KEPT_BYTES_MAX);
-        all.clear();
-        all.shrink_to(KEPT_WRITES_MAX);
-        latest.clear();
-        latest.shrink_to(KEPT_WRITES_MAX, |_| 0);
-        let (ordered, ordered_earlier) = Default::default();
-        Self { bytes, all, latest, hasher, ordered, ordered_earlier }
+    /// How many have been written.
+    pub fn keys(&self) -> usize {
+        self.latest.len()
     }
 
     /// The number of a key's latest write.
@@ -206,14 +130,156 @@ impl Writes {
 
     /// Each key's latest, in the order of keys.
     pub fn sorted(&self) -> impl Iterator<Item = Change<'_>> {
-        let mut sorted = Vec::with_capacity(self.latest.len());
-        let latest = self.all.iter().filter(|write| write.is_latest);
-        sorted.extend(latest.map(|write| (first_bytes(write.key(&self.bytes)), write)));
-        sorted.sort_unstable_by(|(one_begins, one), (other_begins, other)| {
-            let by_whole_key = || one.key(&self.bytes).cmp(other.key(&self.bytes));
-            one_begins.cmp(other_begins).then_with(by_whole_key)
+        self.order().into_iter().map(|number| self.change(number))
+    }
+
+    /// The numbers of those.
+    fn order(&self) -> Vec<usize> {
+        let key = |number: usize| self.all[number].key(&self.bytes);
+        let mut sorted = Vec::with_capacity(self.keys());
+        let latest = (0..self.len()).filter(|&number| self.all[number].is_latest);
+        sorted.extend(latest.map(|number| (first_bytes(key(number)), number)));
+        sorted.sort_unstable_by(|&(one_begins, one), &(other_begins, other)| {
+            one_begins.cmp(&other_begins).then_with(|| key(one).cmp(key(other)))
         });
-        sorted.into_iter().map(|(_, write)| write.change(&self.bytes))
+        sorted.into_iter().map(|(_, number)| number).collect()
+    }
+
+    fn hash(&self, owner: Tag, key: &[u8]) -> u64 {
+        self.hasher.hash_one((u16::from_le_bytes(owner.0), key))
+    }
+
+    fn emptied(self) -> Writes {
+        let Self { mut bytes, mut all, mut latest, hasher } = self;
+        bytes.clear();
+        bytes.shrink_to(KEPT_BYTES_MAX);
+        all.clear();
+        all.shrink_to(KEPT_WRITES_MAX);
+        latest.clear();
+        latest.shrink_to(KEPT_WRITES_MAX, |_| 0);
+        Writes { list: Self { bytes, all, latest, hasher }, ..Writes::default() }
+    }
+}
+
+impl Finished {
+    /// No writes, with room for as many as this had.
+    pub fn emptied(self) -> Writes {
+        self.list.emptied()
+    }
+}
+
+impl WriteBatch for Finished {
+    fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
+        let (&owner, key) = key.split_first_chunk()?;
+        Some(self.list.change(self.list.find(Tag(owner), key)?).1)
+    }
+
+    fn changes_from(&self, key: &[u8]) -> Box<dyn Iterator<Item = Change<'_>> + '_> {
+        let order = self.order.get_or_init(|| self.list.order());
+        let first = order.partition_point(|&number| self.list.change(number).0 < key);
+        Box::new(order[first..].iter().map(|&number| self.list.change(number)))
+    }
+}
+
+impl Deref for Writes {
+    type Target = WriteList;
+
+    fn deref(&self) -> &WriteList {
+        &self.list
+    }
+}
+
+impl Writes {
+    pub fn put(&mut self, owner: Tag, key: &[u8], value: Bytes) {
+        match value.len() <= SHORT_BYTES_MAX {
+            true => _ = self.put_with(owner, key, |bytes| bytes.extend_from_slice(&value)),
+            false => self.add(owner, key, |_| Value::Long(value.into())),
+        }
+    }
+
+    /// The value is what `append` adds to the vector. Returns its length.
+    pub fn put_with(&mut self, owner: Tag, key: &[u8], append: impl FnOnce(&mut Vec<u8>)) -> usize {
+        let mut length = 0;
+        self.add(owner, key, |bytes| {
+            let start = bytes.len();
+            append(bytes);
+            length = bytes.len() - start;
+            match length <= SHORT_BYTES_MAX {
+                true => Value::Short,
+                false => Value::Long(Box::new(bytes.split_off(start).into())),
+            }
+        });
+        length
+    }
+
+    pub fn delete(&mut self, owner: Tag, key: &[u8]) {
+        self.add(owner, key, |_| Value::Deleted);
+    }
+
+    fn add(&mut self, owner: Tag, key: &[u8], value: impl FnOnce(&mut Vec<u8>) -> Value) {
+        self.outdate_order();
+        let (hash, number) = (self.hash(owner, key), self.len());
+        let WriteList { bytes, all, latest, .. } = &mut self.list;
+        let start = bytes.len();
+        bytes.extend_from_slice(&owner.0);
+        bytes.extend_from_slice(key);
+        let (key_end, value) = (bytes.len(), value(bytes));
+        let is_same = |&other: &usize| all[other].key(bytes) == &bytes[start..key_end];
+        let replaces = match latest.entry(hash, is_same, |&other| all[other].hash) {
+            Entry::Occupied(mut entry) => Some(std::mem::replace(entry.get_mut(), number)),
+            Entry::Vacant(entry) => {
+                entry.insert(number);
+                None
+            }
+        };
+        if let Some(earlier) = replaces {
+            all[earlier].is_latest = false;
+        }
+        all.push(Write {
+            start,
+            key_end,
+            end: bytes.len(),
+            value,
+            hash,
+            replaces,
+            is_latest: true,
+        });
+    }
+
+    /// Takes back all but the first so many.
+    pub fn truncate(&mut self, count: usize) {
+        self.outdate_order();
+        let (ordered, WriteList { bytes, all, latest, .. }) =
+            (self.ordered_earlier.get_mut(), &mut self.list);
+        while all.len() > count
+            && let Some(write) = all.pop()
+        {
+            let number = all.len();
+            let entry = latest.find_entry(write.hash, |&other| other == number);
+            let mut entry = entry.expect("the last write is its key's latest");
+            match write.replaces {
+                Some(earlier) => (*entry.get_mut(), all[earlier].is_latest) = (earlier, true),
+                None => drop(entry.remove()),
+            }
+            if number < ordered.writes {
+                let key = write.key(bytes);
+                match write.replaces {
+                    Some(earlier) => ordered.latest.insert(StoreKey::from_slice(key), earlier),
+                    None => ordered.latest.remove(key),
+                };
+                ordered.writes = number;
+            }
+            bytes.truncate(write.start);
+        }
+    }
+
+    /// None, with room for as many as this had.
+    pub fn emptied(self) -> Self {
+        self.list.emptied()
+    }
+
+    pub fn finish(self) -> Finished {
+        Finished { list: self.list, order: OnceLock::new() }
     }
 
     /// The number of each key's latest write, for a range.
@@ -231,10 +297,6 @@ impl Writes {
         if let Some(ordered) = self.ordered.take() {
             self.ordered_earlier.set(ordered);
         }
-    }
-
-    fn hash(&self, owner: Tag, key: &[u8]) -> u64 {
-        self.hasher.hash_one((u16::from_le_bytes(owner.0), key))
     }
 }
 

@@ -50,6 +50,7 @@
 - [Fewer loops, and honest gaps between read rounds](fewer-loops-and-honest-gaps.md)
 - [A starved host](a-starved-host.md): no regression, and the rule for loops stays
 - [More polls, sliced apply, and a pace that knows its rate](polls-slices-and-the-pace.md), and what floods still miss
+- [Writing behind apply](writing-behind-apply.md), and puts that are read in place
 - [Lone ZooKeeper calls](connections-in-batches.md): one route through gateways, and batches of connections that gained nothing
 - [The namespace at 225,000 calls a second, and through a deploy](the-namespace-at-its-floor.md)
 - [Tunings](tunings.md): what makes a write and a read cheap, and the thresholds of the controller and the gateways

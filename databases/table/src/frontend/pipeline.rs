@@ -183,11 +183,9 @@ fn sort_calls(mut message: &[u8], note: &mut dyn FnMut(Kind, usize)) {
 /// Says whether the call was of a kind that needs no decoding.
 #[inline]
 fn admit_in_place(exchange: &mut Exchange, call: &[u8], message: &Bytes) -> bool {
-    static SW: std::sync::LazyLock<bool> =
-        std::sync::LazyLock::new(|| std::env::var("SW_NOPLAIN").is_ok());
     if let Some(get) = PlainGet::parse(call) {
         exchange.admit_plain(&get, call.len())
-    } else if !*SW && let Some(put) = PlainPut::parse(call, message) {
+    } else if let Some(put) = PlainPut::parse(call, message) {
         exchange.admit_plain_put(&put, call.len())
     } else {
         PlainLookUp::parse(call).is_some_and(|it| exchange.admit_plain_look_up(&it, call.len()))

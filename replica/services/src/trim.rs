@@ -332,7 +332,11 @@ impl Trim {
         let kept = first_needed.map_or(0, |it| context.bytes_played() - it.bytes_played);
         claimant.needs >= context.log().trimmed()
             && now - claimant.heard < KEPT_TIME_MAX
-            && kept < KEPT_BYTES_MIN.max(context.store().size() / KEPT_STORE_SHARE)
+            && kept
+                < KEPT_BYTES_MIN.max(
+                    context.store().size() / KEPT_STORE_SHARE * stratum_host::knob("K_KEPT", 66)
+                        / 25,
+                )
             && kept < context.quota().least_room(now) / ROOM_PER_KEPT_BYTE
     }
 

@@ -9,9 +9,9 @@ use stratum_host::{DiskPace, Instant, WallTime};
 use stratum_stack::{Condition, Context, Fault, Feature, Position, View};
 use tokio::sync::{Notify, mpsc};
 
-use super::comparison::{DigestReply, Question, gather};
+use super::comparison::{DigestReply, PATIENCE, Question, gather};
 use super::pace::Pace;
-use super::{Checksum, legacy, whole};
+use super::{Checksum, PROPOSAL_WAIT_MAX, legacy, whole};
 
 /// Whole digests are kept, or waiting to be made, for this many positions.
 const AUDITS_MAX: usize = 8;
@@ -48,6 +48,8 @@ pub(super) struct State {
     pub audit_due: Option<WallTime>,
     pub audits: BTreeMap<Position, DigestReply>,
     pub unaudited: VecDeque<(View, Depth)>,
+    /// For each audit that only a donor waits for: when that will have given up, unless it asks again.
+    pub wanted_until: BTreeMap<Position, Instant>,
     /// A replica is out of service until the digests up to this position are made.
     pub urgent_until: Position,
     /// When the latest part of the digest that is being made was begun.
@@ -70,7 +72,10 @@ impl LocalDigests {
                 Position(u64::MAX)
             }
         };
-        let state = self.state.lock();
+        let (mut state, host) = (self.state.lock(), self.context.host());
+        if let Question::Whole(position) = question {
+            state.wanted_until.entry(position).and_modify(|it| *it = host.now() + PATIENCE);
+        }
         let (position, known) = match question {
             Question::Whole(position) => (position, state.audits.get(&position).copied()),
             Question::Rolling(position) => {
@@ -79,7 +84,6 @@ impl LocalDigests {
             }
         };
         // Whoever is told that it is working waits without limit, even the donor of a last copy.
-        let host = self.context.host();
         let is_stuck = host.disk_pace() == DiskPace::Hung
             || state.part_began.is_some_and(|began| host.now() - began > PART_TIME_MAX);
         if is_stuck && matches!(known, Some(DigestReply::Working)) {
@@ -96,6 +100,11 @@ impl LocalDigests {
     /// Has the whole of `view` digested, after those that wait already.
     pub fn queue(&self, state: &mut State, view: View, depth: Depth) {
         state.audits.entry(view.position()).or_insert(DigestReply::Working);
+        if depth == Depth::Rows {
+            // The donor begins to ask once it has applied the same entry.
+            let first_asked_by = self.context.host().now() + PROPOSAL_WAIT_MAX;
+            state.wanted_until.insert(view.position(), first_asked_by);
+        }
         state.unaudited.push_back((view, depth));
         if state.audits.len() > AUDITS_MAX {
             state.audits.pop_first();
@@ -105,7 +114,18 @@ impl LocalDigests {
         {
             state.audits.remove(&skipped.position());
         }
+        state.wanted_until.retain(|position, _| state.audits.contains_key(position));
         self.audit_waits.notify_one();
+    }
+
+    /// Ends once the donor that began this audit has stopped asking. It has died or lost its receiver, and
+    /// the next donor's audit must not wait behind this one.
+    async fn until_unwanted(&self, position: Position) {
+        let host = self.context.host();
+        let wanted_until = || self.state.lock().wanted_until.get(&position).copied();
+        while let Some(until) = wanted_until().filter(|&until| host.now() < until) {
+            host.sleep_until(until.min(host.now() + PATIENCE)).await;
+        }
     }
 
     pub fn hurry_until(&self, position: Position) {
@@ -185,7 +205,17 @@ impl LocalDigests {
                     None => Ok(()),
                 }
             };
-            let (digest, scrubbed) = futures::join!(digesting, scrubbing);
+            let (digest, scrubbed) = tokio::select! {
+                biased;
+                both = futures::future::join(digesting, scrubbing) => both,
+                () = self.until_unwanted(position), if depth == Depth::Rows => {
+                    host.mark("checksum.audit_abandoned");
+                    let mut state = self.state.lock();
+                    state.part_began = None;
+                    state.audits.entry(position).and_modify(|it| *it = DigestReply::Unknown);
+                    continue;
+                }
+            };
             let digest = digest.and_then(|digest| Ok(scrubbed.map(|()| digest)?));
             host.mark("checksum.digested");
             self.state.lock().part_began = None;

@@ -53,7 +53,9 @@ impl Pace {
     }
 
     fn rate_min(&self) -> f64 {
-        (self.log_rate * LEAD_OVER_LOG_MIN).max(BYTES_PER_SECOND_MIN).min(self.rate_max)
+        (self.log_rate * LEAD_OVER_LOG_MIN * stratum_host::knob("K_LEAD", 8) as f64 / 4.0)
+            .max(BYTES_PER_SECOND_MIN)
+            .min(self.rate_max)
     }
 
     /// How long the log takes to grow by so much.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use stratum_stack::{Position, Status};
+use stratum_stack::{Condition, Position, SnapshotCause, Status};
 use stratum_types::NodeId;
 
 use super::Snapshot;
@@ -20,10 +20,12 @@ pub(super) const OWN_STORE_PAUSE: Duration = Duration::from_secs(2);
 
 const LAG_CHECK: Duration = Duration::from_secs(1);
 /// A replica that plays fetches a snapshot if it lags by more than this at so many checks in a row, and
-/// would by that trend need this much longer to catch up than the snapshot takes at best.
+/// would by that trend need this much longer to catch up than the snapshot takes.
 const LAG_TOLERATED: Duration = Duration::from_millis(700);
 const LAG_CHECKS: u32 = 5;
 const REPLAY_TIME_MAX: Duration = Duration::from_secs(30);
+/// With its checks, the audit and its rounds, a snapshot takes so many times as long as the quickest copy.
+const SNAPSHOT_PER_COPY: u64 = 3;
 /// It must also have this fraction of its store's bytes to play. Files are copied only a few times as fast as
 /// the log is played, and on machines that a flood has filled a copy ends further behind than it began.
 const BACKLOG_STORE_SHARE: u64 = 4;
@@ -89,7 +91,8 @@ impl Snapshot {
                 let gain = (committed_before - applied_before).saturating_sub(behind);
                 let store_bytes = self.context.store().size();
                 let backlog_bytes = (played - played_before) / (applied - applied_before) * behind;
-                let copy_seconds = store_bytes / self.settings.bytes_per_second_max;
+                let copy_seconds =
+                    SNAPSHOT_PER_COPY * store_bytes / self.settings.bytes_per_second_max;
                 let trends = (REPLAY_TIME_MAX + Duration::from_secs(copy_seconds))
                     .div_duration_f64(LAG_CHECKS * LAG_CHECK);
                 if gain as f64 * trends < behind as f64
@@ -105,12 +108,22 @@ impl Snapshot {
         self.context.view().ok().map(|view| view.position())
     }
 
-    /// It plays on meanwhile, so nothing is lost if no donor is ahead of it.
+    /// Whether it has stopped only since the log no longer has its next entry.
+    pub(super) fn is_behind_trim_point(&self) -> bool {
+        let status = self.context.status();
+        let status = status.borrow();
+        matches!(status.condition(), Condition::NeedsSnapshot { cause: SnapshotCause::Trimmed, .. })
+    }
+
+    /// It plays on meanwhile, so nothing is lost if no donor is ahead of it. If the log is trimmed past it,
+    /// this is the snapshot that it then needs.
     async fn overtake(&self, at_least: Position) {
         let shard = self.context.shard();
         tracing::info!(%shard, "the replica does not gain on its log, and looks for a snapshot");
         let catching_up = async {
-            while self.applied().is_some() && self.context.lag() > LAG_TOLERATED / 2 {
+            while self.applied().is_some() && self.context.lag() > LAG_TOLERATED / 2
+                || self.is_behind_trim_point()
+            {
                 self.context.host().sleep(LAG_CHECK).await;
             }
         };

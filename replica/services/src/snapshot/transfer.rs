@@ -117,11 +117,13 @@ impl Snapshot {
             Err(why) = transfer.until_sound() => return Err(why),
             never = self.keep_probing(donor, &transfer.pace) => match never {},
         };
+        // A store never goes back, and this copy is then further on than the old one.
+        let is_rescue = self.is_behind_trim_point() && transfer.can_play_on(&received);
         drop(transfer);
         let files = received.files.take().ok_or("its later files could not be stored")?;
         match reason {
-            Reason::NoStore => self.context.install(files).await.map_err(text)?,
-            Reason::Outrun => self.context.skip_ahead(files).await.map_err(text)?,
+            Reason::Outrun if !is_rescue => self.context.skip_ahead(files).await.map_err(text)?,
+            _ => self.context.install(files).await.map_err(text)?,
         }
         tracing::info!("installed the snapshot from {donor}");
         host.mark("snapshot.installed");

@@ -18,8 +18,10 @@ use super::{Levels, Replica};
 use crate::state::WantedRows;
 use crate::{Tag, View};
 
-/// After the last cold row.
+/// After the last cold row, unless so many bytes of entries have none. To decode those again takes longer
+/// than a read of the disk.
 const KEPT_UP_FOR: Duration = Duration::from_secs(30);
+const FRUITLESS_BYTES_MAX: usize = 16 << 20;
 /// Apply then goes on, and meets a disk that hangs by itself.
 const WAIT_MAX: Duration = Duration::from_millis(100);
 /// More entries than this are not decoded on a loop.
@@ -33,6 +35,8 @@ const ROWS_A_THREAD_MIN: usize = 8;
 pub(super) struct FetchAhead {
     replica: Replica,
     kept_up_until: Instant,
+    /// Of the entries that have been looked into since the last cold row.
+    fruitless_bytes: usize,
     /// It gives the number of cold rows. No other is begun until it has ended.
     fetching: Option<BoxFuture<'static, usize>>,
     /// Whether that has been waited for in vain.
@@ -50,6 +54,7 @@ impl FetchAhead {
         Self {
             replica,
             kept_up_until,
+            fruitless_bytes: 0,
             fetching: None,
             is_late: false,
             fetched_ahead,
@@ -63,14 +68,17 @@ impl FetchAhead {
         let (host, missed) = (shared.peers.host(), shared.leftovers.lock().take_cold_rows());
         if missed > 0 {
             self.fetched_in_apply.inc_by(missed);
-            self.kept_up_until = host.now() + KEPT_UP_FOR;
+            (self.kept_up_until, self.fruitless_bytes) = (host.now() + KEPT_UP_FOR, 0);
         }
         let host = host.clone();
         self.finish_fetch().await;
-        if self.fetching.is_some() || host.now() >= self.kept_up_until {
+        let is_in_vain =
+            self.fruitless_bytes > FRUITLESS_BYTES_MAX * stratum_host::knob("K_VAIN", 1) as usize;
+        if self.fetching.is_some() || host.now() >= self.kept_up_until || is_in_vain {
             return;
         }
         let mut entries = VecDeque::from_iter(entries.cloned());
+        self.fruitless_bytes += entries.iter().map(Bytes::len).sum::<usize>();
         let first = take_entries(&mut entries, BRIEF_BYTES_MAX);
         self.fetching = Some(fetch_all(self.replica.clone(), view.clone(), first).boxed());
         self.finish_fetch().await;
@@ -109,7 +117,7 @@ impl FetchAhead {
         if rows > 0 {
             host.mark("stack.fetched_ahead");
             self.fetched_ahead.inc_by(rows as u64);
-            self.kept_up_until = host.now() + KEPT_UP_FOR;
+            (self.kept_up_until, self.fruitless_bytes) = (host.now() + KEPT_UP_FOR, 0);
         }
     }
 }

@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -11,6 +12,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from datetime import datetime
 from itertools import pairwise
+from pathlib import Path
 from urllib.request import Request, urlopen
 
 from .by_referee import REFEREE, workload
@@ -87,22 +89,47 @@ def compare_replicas(nodes: Cluster) -> None:
         sys.exit("the replicas differ")
 
 
-class DonorKiller:
-    """Kills the first donor once half of its checkpoint has come, and starts it again."""
+def chief_supplier(nodes: Cluster, receiver: Json, leader: Json) -> Json:
+    """The follower from which the receiver has had the most bytes."""
+    sockets = subprocess.run(["ss", "-HOtinp"], capture_output=True, text=True, check=True).stdout
+    received = re.findall(rf" ([\d.]+):\d+ +users:\S*pid={receiver['pid']},.* bytes_received:(\d+)", sockets)
+    followers = (node for node in nodes.nodes if node not in (receiver, leader))
+    return max(followers, key=lambda node: sum(int(count) for host, count in received if node["http"].startswith(f"{host}:")))
 
-    def __init__(self, nodes: Cluster, receiver: Json) -> None:
-        self.nodes, self.receiver, self.bytes_before = nodes, receiver, stored_bytes(receiver)
+
+class DonorKiller:
+    """Kills the first donor once half of its checkpoint has come, or half of the missed log is played, and starts it again."""
+
+    def __init__(self, nodes: Cluster, receiver: Json, leader: Json, missed_puts: float) -> None:
+        self.nodes, self.receiver, self.leader, self.missed_puts = nodes, receiver, leader, missed_puts
+        self.bytes_before = stored_bytes(receiver)
         self.donor: Json | None = None
         self.restart_at = float("inf")
 
     def look(self) -> None:
-        found = re.search(r"snapshot of (\d+) bytes from (\w+)", log_of(self.nodes, self.receiver))
         if self.donor and time.time() > self.restart_at:
             self.nodes.restart([self.donor])
             self.restart_at = float("inf")
-        elif not self.donor and found and stored_bytes(self.receiver) - self.bytes_before > int(found[1]) / 2:
-            self.donor, self.restart_at = self.nodes.node(found[2]), time.time() + DONOR_DOWN_SECONDS
-            self.nodes.send(signal.SIGKILL, [self.donor])
+        elif not self.donor and (donor := self.donor_at_half()):
+            self.donor, self.restart_at = donor, time.time() + DONOR_DOWN_SECONDS
+            self.nodes.send(signal.SIGKILL, [donor])
+            print(f"killed its donor, {donor['id']}")
+
+    def donor_at_half(self) -> Json | None:
+        if found := re.search(r"snapshot of (\d+) bytes from (\w+)", log_of(self.nodes, self.receiver)):
+            return self.nodes.node(found[2]) if stored_bytes(self.receiver) - self.bytes_before > int(found[1]) / 2 else None
+        with suppress(OSError):
+            if read_puts(self.receiver).puts > self.missed_puts / 2:
+                return chief_supplier(self.nodes, self.receiver, self.leader)
+        return None
+
+
+def show_verdict(report: Path) -> None:
+    """The referee times a stall from when a call was due, so its own lateness counts as one."""
+    found = json.loads(report.read_text())
+    phase = found["phases"][0]
+    print(found["summary"])
+    print(f"longest stall {phase['longest_write_stall_ms']:.0f} ms, and the referee's own lateness {phase['generator']['lateness_p99_ms']:.0f} ms at p99;", phase["errors"] or "no call failed")
 
 
 def show_steps(log: str, since: float) -> None:
@@ -112,16 +139,17 @@ def show_steps(log: str, since: float) -> None:
     print(*briefly, sep="; ")
 
 
-def catch_up(rows: str = "2000000", rate: str = "250000", count: str = "5", patience: str = "45", donor: str = "lives", by: str = "referee") -> None:
-    """flood.json, while a follower is down for 20 s and returns. Also donor=dies, and by=bench for a cheaper load."""
+def catch_up(rows: str = "2000000", rate: str = "250000", count: str = "5", patience: str = "45", donor: str = "lives", by: str = "referee", store: str = "kept", effort: str = "1") -> None:
+    """flood.json, while a follower is down for 20 s and returns. Also donor=dies, store=lost, the referee's effort, and by=bench for a cheaper load."""
     seconds = WARM_SECONDS + DOWN_SECONDS + int(patience) + AFTER_SECONDS
     with one_shard(count) as nodes:
+        verdict = nodes.file.with_name("verdict.json")
         if by == "referee":
             load, file = workload("flood"), nodes.file.with_name("flood.json")
             load["table"]["partitions"] = int(rows) // load["table"]["rows_per_partition"]
             load["phases"][0].update(seconds=seconds, rate=int(rate))
             file.write_text(json.dumps(load))
-            command = [str(REFEREE / "run"), "load", str(file), f"--cluster={nodes.file}", "--promises-only"]
+            command = [str(REFEREE / "run"), "load", str(file), f"--cluster={nodes.file}", "--promises-only", f"--effort={effort}", f"--json={verdict}"]
             filled = float(rows) / load["table"]["rows_per_partition"]
         else:
             fill(nodes, rows)
@@ -131,9 +159,10 @@ def catch_up(rows: str = "2000000", rate: str = "250000", count: str = "5", pati
         try:
             while read_puts(nodes.nodes[0]).puts < filled + int(rate) and flood.poll() is None:
                 time.sleep(0.2)
-            watch_return(nodes, int(patience), donor == "dies")
+            watch_return(nodes, int(patience), donor == "dies", store == "lost")
             if by == "referee":
-                print(f"exit {flood.wait()}:", report.read_text().splitlines()[-1])
+                print(f"exit {flood.wait()}")
+                show_verdict(verdict)
         finally:
             flood.terminate()
             flood.wait()
@@ -143,14 +172,17 @@ def catch_up(rows: str = "2000000", rate: str = "250000", count: str = "5", pati
         compare_replicas(nodes)
 
 
-def watch_return(nodes: Cluster, patience: int, donor_dies: bool) -> None:
+def watch_return(nodes: Cluster, patience: int, donor_dies: bool, loses_store: bool) -> None:
     leader, follower = nodes.node(nodes.status()["shards"][0]["sequencer"]), nodes.follower()
     began = read_puts(leader)
     time.sleep(WARM_SECONDS - 2)
     killed = read_puts(leader)
     nodes.send(signal.SIGKILL, [follower])
     time.sleep(DOWN_SECONDS)
-    killer, readings = DonorKiller(nodes, follower), [returned := read_puts(leader)]
+    if loses_store:
+        shutil.rmtree(f"{follower['data']}/stores")
+    readings = [returned := read_puts(leader)]
+    killer = DonorKiller(nodes, follower, leader, returned.puts - killed.puts)
     nodes.restart([follower])
     while not (has_caught_up := is_healthy(follower)) and time.time() - returned.at < patience:
         if donor_dies:

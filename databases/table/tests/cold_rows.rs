@@ -89,6 +89,30 @@ fn every_replica_fetches_the_rows_that_writes_will_read_before_their_turn_and_no
 }
 
 #[test]
+fn a_replica_stops_looking_ahead_in_a_flood_that_reads_no_cold_row() {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let mut shard = TestShard::start(&sim, 1, stack).await;
+        write(&shard, 0..3, put).await;
+        shard.store(1).flush().unwrap();
+        shard.restart(1).await;
+        let swap = |row| Mutation { if_version: Some(row + 1), ..put(row) };
+        write(&shard, 0..1, swap).await;
+        let large = |row| {
+            let columns = Columns::encode([("c".repeat(100_000), Default::default())].into());
+            Mutation { change: Some(Change::Put(columns)), ..put(row) }
+        };
+        for row in 3..200 {
+            write(&shard, row..row + 1, large).await;
+        }
+        // The first makes it look ahead again.
+        write(&shard, 1..2, swap).await;
+        write(&shard, 2..3, swap).await;
+        assert_cold_rows(&shard, 1, 1, 3);
+    });
+}
+
+#[test]
 fn the_cold_rows_of_a_backlog_are_fetched_while_its_first_entries_are_applied() {
     let sim = Sim::new(0);
     sim.run(async {

@@ -449,6 +449,42 @@ fn a_snapshot_has_only_two_followers_read_their_stores_unless_one_of_them_dies()
     }
 }
 
+/// The next donor's audit would wait behind it.
+#[test]
+fn nobody_goes_on_reading_its_store_for_a_transfer_that_has_ended() {
+    let stack = |parts| {
+        let snapshot = Snapshot::with(snapshot::Settings::default());
+        let checksum = Checksum::with(Settings { readers_max: 1, ..Settings::default() });
+        Stack::over(parts).service(snapshot).layer(checksum).serve(Counters)
+    };
+    let sim = Sim::new(0);
+    sim.run(async {
+        let (shard, value) = (TestShard::start(&sim, 3, stack).await, vec![0; 16 << 20]);
+        shard
+            .database::<Counters>(1)
+            .propose(&Add { counter: 0, amount: 1 })
+            .await
+            .unwrap()
+            .unwrap();
+        for (node, row) in (1..=2).flat_map(|node| (0..12).map(move |row| (node, row))) {
+            let change = (&[b'x', row][..], Some(&value[..]));
+            shard.store(node).write(&mut [change].into_iter()).unwrap();
+        }
+        shard.database::<Counters>(3).report(Fault::Damaged("a test says so".into()));
+        let audited = shard.log.tail() + 1;
+        while shard.log.tail() < audited {
+            sim.sleep(SECOND / 10_000).await;
+        }
+        (1..=2).for_each(|node| shard.machine(node).set_disk_latency(SECOND * 3..SECOND * 4));
+        shard.machine(3).kill();
+        sim.sleep(SECOND * 100).await;
+        assert_eq!(
+            ["audit_abandoned", "digested"].map(|it| sim.marked(&format!("checksum.{it}"))),
+            [2, 0]
+        );
+    });
+}
+
 /// Each donor has its state audited, and a replica keeps only a few audits.
 #[test]
 fn many_replicas_that_need_a_snapshot_at_once_fetch_one_each() {

@@ -244,6 +244,25 @@ fn a_replica_that_dies_or_hangs_while_it_catches_up_holds_nobody_back() {
 }
 
 #[test]
+fn a_transfer_goes_on_when_the_log_is_trimmed_past_the_replica_that_fetches_it() {
+    after_an_absence(&[1], 100, async |flood| {
+        let at_return = flood.shard.log.tail();
+        while flood.sim.marked("snapshot.transfer_begun") == 0 {
+            flood.go_on_for(1).await;
+        }
+        flood.shard.log.trim(at_return);
+        while flood.sim.marked("snapshot.installed") == 0 {
+            assert!(flood.sim.elapsed() < 100 * SECOND, "it installs no snapshot");
+            flood.go_on_for(1).await;
+        }
+        assert_eq!(flood.sim.marked("stack.needs_snapshot"), 1);
+        assert_eq!(flood.sim.marked("snapshot.transfer_begun"), 1);
+        flood.sim.sleep(20 * SECOND).await;
+        flood.shard.assert_same_contents(1, 3).await;
+    });
+}
+
+#[test]
 fn a_replica_that_gains_well_by_itself_holds_nobody_back_even_if_it_has_asked() {
     after_an_absence(&[1], 150, async |flood| {
         flood.go_on_for(1).await;

@@ -117,13 +117,19 @@ impl Snapshot {
             Err(why) = transfer.until_sound() => return Err(why),
             never = self.keep_probing(donor, &transfer.pace) => match never {},
         };
-        // A store never goes back, and this copy is then further on than the old one.
-        let is_rescue = self.is_behind_trim_point() && transfer.can_play_on(&received);
+        let is_rescue = reason == Reason::NoStore || self.is_behind_trim_point();
+        if reason == Reason::Outrun && is_rescue {
+            // Its own store has moved on since it asked, perhaps past the copy.
+            self.context.log().check_store_may_go(donor).await?;
+            if !transfer.can_play_on(&received) {
+                return Err("the log was trimmed past its copy".into());
+            }
+        }
         drop(transfer);
         let files = received.files.take().ok_or("its later files could not be stored")?;
-        match reason {
-            Reason::Outrun if !is_rescue => self.context.skip_ahead(files).await.map_err(text)?,
-            _ => self.context.install(files).await.map_err(text)?,
+        match is_rescue {
+            true => self.context.install(files).await.map_err(text)?,
+            false => self.context.skip_ahead(files).await.map_err(text)?,
         }
         tracing::info!("installed the snapshot from {donor}");
         host.mark("snapshot.installed");

@@ -459,7 +459,8 @@ fn nobody_goes_on_reading_its_store_for_a_transfer_that_has_ended() {
     };
     let sim = Sim::new(0);
     sim.run(async {
-        let (shard, value) = (TestShard::start(&sim, 3, stack).await, vec![0; 16 << 20]);
+        let (mut shard, value) = (TestShard::start(&sim, 3, stack).await, vec![0; 16 << 20]);
+        shard.machine(3).wipe();
         shard
             .database::<Counters>(1)
             .propose(&Add { counter: 0, amount: 1 })
@@ -470,8 +471,10 @@ fn nobody_goes_on_reading_its_store_for_a_transfer_that_has_ended() {
             let change = (&[b'x', row][..], Some(&value[..]));
             shard.store(node).write(&mut [change].into_iter()).unwrap();
         }
-        shard.database::<Counters>(3).report(Fault::Damaged("a test says so".into()));
+        sim.sleep(SECOND).await;
         let audited = shard.log.tail() + 1;
+        shard.log.trim(shard.log.tail());
+        shard.restart(3).await;
         while shard.log.tail() < audited {
             sim.sleep(SECOND / 10_000).await;
         }

@@ -29,10 +29,10 @@ const RESERVE_SHARE: u64 = 16;
 
 /// A replica that has not answered for this long is away, and not late.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
-/// The log is kept for it while that is smaller than this, or than this fraction of a store. A snapshot
-/// is copied several times as fast as the log is played, but has every replica read its store.
+/// The log is kept for it while that is smaller than this, or than so many thirds of a store. With its
+/// checks, a snapshot comes hardly faster than the log is played, and has two replicas read their stores.
 const KEPT_BYTES_MIN: u64 = 1 << 30;
-const KEPT_STORE_SHARE: u64 = 4;
+const KEPT_STORE_THIRDS: u64 = 2;
 /// And while each disk has this many times as much room left, since other shards keep theirs too.
 const ROOM_PER_KEPT_BYTE: u64 = 2;
 /// A quiet log might never grow so large, and a log that is not trimmed gathers segments.
@@ -332,11 +332,7 @@ impl Trim {
         let kept = first_needed.map_or(0, |it| context.bytes_played() - it.bytes_played);
         claimant.needs >= context.log().trimmed()
             && now - claimant.heard < KEPT_TIME_MAX
-            && kept
-                < KEPT_BYTES_MIN.max(
-                    context.store().size() / KEPT_STORE_SHARE * stratum_host::knob("K_KEPT", 66)
-                        / 25,
-                )
+            && kept < KEPT_BYTES_MIN.max(context.store().size() / 3 * KEPT_STORE_THIRDS)
             && kept < context.quota().least_room(now) / ROOM_PER_KEPT_BYTE
     }
 

@@ -22,8 +22,9 @@ const DISK_SHARE_MAX: f64 = 0.5;
 const DECREASE: f64 = 0.7;
 const INCREASE: f64 = 0.02;
 /// A shard is a copy short until the transfer ends, and its log is kept meanwhile. So the transfer never
-/// slows to less than this many times the log's growth, nor to less than this rate.
-const LEAD_OVER_LOG_MIN: f64 = 4.0;
+/// slows to less than this many times the log's growth, nor to less than this rate. A slower one costs a
+/// flooded shard more in all, since the donor flushes and sends again whatever is written meanwhile.
+const LEAD_OVER_LOG_MIN: f64 = 8.0;
 const BYTES_PER_SECOND_MIN: f64 = 100e6;
 /// Unused time that is made up for, since a sleep may last longer than a chunk takes.
 const CREDIT_MAX: Duration = Duration::from_millis(10);
@@ -53,9 +54,7 @@ impl Pace {
     }
 
     fn rate_min(&self) -> f64 {
-        (self.log_rate * LEAD_OVER_LOG_MIN * stratum_host::knob("K_LEAD", 8) as f64 / 4.0)
-            .max(BYTES_PER_SECOND_MIN)
-            .min(self.rate_max)
+        (self.log_rate * LEAD_OVER_LOG_MIN).max(BYTES_PER_SECOND_MIN).min(self.rate_max)
     }
 
     /// How long the log takes to grow by so much.
@@ -154,8 +153,8 @@ mod tests {
 
     #[test]
     fn a_transfer_that_gives_way_still_outruns_the_log() {
-        let flood = Conditions { log_megabytes_per_second: 150, ..Default::default() };
+        let flood = Conditions { log_megabytes_per_second: 100, ..Default::default() };
         let [_, rate] = rates([flood, Conditions { probe: 50, write: 1, ..flood }]);
-        assert!((590..=610).contains(&rate), "{rate}");
+        assert!((790..=810).contains(&rate), "{rate}");
     }
 }

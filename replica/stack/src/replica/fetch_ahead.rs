@@ -72,8 +72,7 @@ impl FetchAhead {
         }
         let host = host.clone();
         self.finish_fetch().await;
-        let is_in_vain =
-            self.fruitless_bytes > FRUITLESS_BYTES_MAX * stratum_host::knob("K_VAIN", 1) as usize;
+        let is_in_vain = self.fruitless_bytes > FRUITLESS_BYTES_MAX;
         if self.fetching.is_some() || host.now() >= self.kept_up_until || is_in_vain {
             return;
         }

@@ -69,9 +69,7 @@ impl Replica {
             heeded = heeded.saturating_sub(LEADERS_UNHEEDED_LAG);
         }
         let is_news = std::mem::replace(&mut reports.heeded, heeded) != heeded;
-        let must_report = lag >= REPORTED_LAG_MIN
-            && lag.as_millis() < stratum_host::knob("K_REPORT", 1000000).into()
-            && now >= reports.own_due;
+        let must_report = lag >= REPORTED_LAG_MIN && now >= reports.own_due;
         if must_report {
             reports.own_due = now + REPORT_INTERVAL;
         }

@@ -78,11 +78,7 @@ impl Replica {
         while let Some(Backlog { from, bytes }) = next
             && let Ok(place) = reads.reserve().await
             && let Some(mut reservation) = self.room_for_read(bytes).await
-            && let Ok(entries) = self
-                .shared
-                .log
-                .read_marked(from, READ_AHEAD_BYTES_MAX / stratum_host::knob("K_READ", 1) as usize)
-                .await
+            && let Ok(entries) = self.shared.log.read_marked(from, READ_AHEAD_BYTES_MAX).await
         {
             next = self.backlog_after(&entries, READ_AHEAD_BYTES_MIN);
             reservation.shrink_to(weight_of(&entries));

@@ -4,7 +4,6 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use rocksdb::properties::{BACKGROUND_ERRORS, num_files_at_level};
 use rocksdb::{DB, ErrorKind, Options, SstFileWriter, WaitForCompactOptions};
 use stratum_host::DiskSpace;
@@ -12,8 +11,7 @@ use stratum_host::DiskSpace;
 use super::draft::{Draft, STEP_BYTES};
 use super::engine::RocksEngine;
 use super::generation::Generation;
-use super::read_back::{Blocks, ReadBack};
-use super::saver::{Saver, Steps};
+use super::read_back::ReadBack;
 use super::trailer::Tag;
 use crate::{Change, StoreError};
 
@@ -52,34 +50,31 @@ fn write_file<'a>(
     tag: Option<Tag>,
     changes: impl Iterator<Item = Change<'a>>,
 ) -> Result<u32, StoreError> {
-    let (draft, mut file) = (Draft::create(path)?, SstFileWriter::create(options));
+    let (mut draft, mut file) = (Draft::create(path)?, SstFileWriter::create(options));
     file.open(draft.inlet())?;
-    let saver = Mutex::new(Saver { draft, read_back: ReadBack::new(tag) });
-    let (mut step_bytes, mut blocks, mut buffer) = (0, Blocks::default(), Vec::new());
-    std::thread::scope(|scope| {
-        let mut steps = Steps::new(scope, &saver);
-        for (key, value) in changes {
-            step_bytes += key.len() + value.map_or(0, |value| value.len());
-            // A smaller file, such as of deletions, is written for as long as the disk takes it.
-            if step_bytes >= STEP_BYTES {
-                if DiskSpace::at(path).is_ok_and(|space| space.room_to_grow() < step_bytes as u64) {
-                    return Err(DiskSpace::exhausted().into());
-                }
-                steps.save(blocks.take_full())?;
-                step_bytes = 0;
+    let (mut unchecked_bytes, mut read_back, mut buffer) = (0, ReadBack::new(tag), Vec::new());
+    for (key, value) in changes {
+        unchecked_bytes += key.len() + value.map_or(0, |value| value.len());
+        // A smaller file, such as of deletions, is written for as long as the disk takes it.
+        if unchecked_bytes >= STEP_BYTES {
+            if DiskSpace::at(path).is_ok_and(|space| space.room_to_grow() < unchecked_bytes as u64)
+            {
+                return Err(DiskSpace::exhausted().into());
             }
-            let stored =
-                value.map(|value| tag.map_or(value, |it| it.append(key, value, &mut buffer)));
-            match stored {
-                Some(stored) => file.put(key, stored)?,
-                None => file.delete(key)?,
-            }
-            blocks.note_row(key.len() + stored.map_or(0, <[u8]>::len), file.file_size());
+            draft.move_to_disk()?;
+            read_back.catch_up(&draft)?;
+            unchecked_bytes = 0;
         }
-        steps.finish()
-    })?;
+        let stored = value.map(|value| tag.map_or(value, |it| it.append(key, value, &mut buffer)));
+        match stored {
+            Some(stored) => file.put(key, stored)?,
+            None => file.delete(key)?,
+        }
+        read_back.note_row(key.len() + stored.map_or(0, <[u8]>::len), file.file_size());
+    }
     file.finish()?;
-    saver.into_inner().finish(blocks)
+    draft.move_to_disk()?;
+    read_back.finish(&draft)
 }
 
 /// It does not wait for compactions that fail. The ingestion then says what went wrong, or it is of

@@ -33,35 +33,18 @@ struct Block {
     end_max: u64,
 }
 
-/// Where a file's rows are, as its writer has noted.
-#[derive(Default)]
-pub(super) struct Blocks(Vec<Block>);
-
-impl Blocks {
-    /// `file_size` is the writer's once it has taken the row. That counts only the full blocks.
-    pub fn note_row(&mut self, stored_bytes: usize, file_size: u64) {
-        let last = self.0.pop_if(|block| block.start == file_size);
-        let mut block = last.unwrap_or(Block { start: file_size, rows: 0, end_max: file_size });
-        block.rows += 1;
-        block.end_max += (ROW_OVERHEAD_MAX + stored_bytes) as u64;
-        self.0.push(block);
-    }
-
-    /// Leaves the last, which may get more rows.
-    pub fn take_full(&mut self) -> Self {
-        let last = Self(Vec::from_iter(self.0.pop()));
-        std::mem::replace(self, last)
-    }
-}
-
 impl ReadBack {
     pub fn new(tag: Option<Tag>) -> Self {
         Self { tag, unread: Vec::new(), buffer: Vec::new(), sum: 0 }
     }
 
-    /// They must follow the earlier ones.
-    pub fn expect(&mut self, Blocks(mut blocks): Blocks) {
-        self.unread.append(&mut blocks);
+    /// `file_size` is the writer's once it has taken the row. That counts only the full blocks.
+    pub fn note_row(&mut self, stored_bytes: usize, file_size: u64) {
+        let last = self.unread.pop_if(|block| block.start == file_size);
+        let mut block = last.unwrap_or(Block { start: file_size, rows: 0, end_max: file_size });
+        block.rows += 1;
+        block.end_max += (ROW_OVERHEAD_MAX + stored_bytes) as u64;
+        self.unread.push(block);
     }
 
     /// Reads the blocks that have reached the disk whole.

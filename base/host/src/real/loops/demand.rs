@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::trial::{self, switch};
+
 /// The loops should be this busy at most.
 const UTILIZATION_MAX: f32 = 0.8;
 /// The same in a surge, whose height the loops cannot show until there are enough of them.
@@ -25,11 +27,24 @@ pub(super) struct Demand {
     cores: [f32; 2],
     updated: Instant,
     surge_until: Instant,
+    wary_until: Instant,
+    is_wary: bool,
 }
 
 impl Demand {
     pub fn new(now: Instant) -> Self {
-        Self { cores: [0.0; 2], updated: now, surge_until: now }
+        Self { cores: [0.0; 2], updated: now, surge_until: now, wary_until: now, is_wary: false }
+    }
+
+    pub fn note_stall(&mut self, lost: Duration, now: Instant) {
+        let credit = (self.wary_until - now + lost * trial::or('k', 100) as u32).min(Duration::from_secs(5));
+        let credit = if switch('w') == 0 { Duration::ZERO } else { credit };
+        self.wary_until = now + credit;
+        self.is_wary = switch('w') == 3 || credit > Duration::from_secs(if self.is_wary { 0 } else { 1 });
+    }
+
+    pub fn is_wary(&self) -> bool {
+        self.is_wary
     }
 
     pub fn add(&mut self, cpu_time: Duration, now: Instant) {
@@ -50,31 +65,56 @@ impl Demand {
 
     pub fn is_met_by(&self, loops: usize) -> bool {
         let ([_, long], is_surge) = (self.cores, self.updated < self.surge_until);
-        long <= loops as f32 * if is_surge { SURGE_UTILIZATION_MAX } else { UTILIZATION_MAX }
+        let usual = trial::or('u', (UTILIZATION_MAX * 100.0) as u64) as f32 / 100.0;
+        if self.is_wary {
+            let enough = loops >= trial::or('m', 2) as usize;
+            return enough && long <= loops as f32 * trial::or('v', 35) as f32 / 100.0 || loops >= trial::or('z', 16) as usize;
+        }
+        long <= loops as f32 * if is_surge { SURGE_UTILIZATION_MAX.min(usual) } else { usual }
     }
 }
 
-/// Of the thread that made it, from that thread's start.
 pub(super) struct CpuClock {
     last_reading: Duration,
     read_at: Instant,
+    pub rested: Duration,
+    schedstat: Option<std::fs::File>,
+    last_queued: Duration,
 }
 
 impl CpuClock {
     pub fn for_new_thread() -> Self {
-        Self { last_reading: Duration::ZERO, read_at: Instant::now() }
+        let schedstat = std::fs::File::open("/proc/thread-self/schedstat").ok();
+        let (last_reading, rested, last_queued) = Default::default();
+        Self { last_reading, read_at: Instant::now(), rested, schedstat, last_queued }
     }
 
-    /// What the thread has used since the last reading, unless that was just now. One long piece of
-    /// work is no demand for many loops, so it counts for little.
-    pub fn read(&mut self, now: Instant) -> Option<Duration> {
+    fn newly_queued(&mut self) -> Option<Duration> {
+        let mut text = [0; 80];
+        let length = rustix::io::pread(self.schedstat.as_ref()?, &mut text, 0).ok()?;
+        let nanos = str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
+        let queued = Duration::from_nanos(nanos);
+        Some(queued.saturating_sub(std::mem::replace(&mut self.last_queued, queued)))
+    }
+
+    pub fn read(&mut self, now: Instant) -> Option<(Duration, Duration)> {
+        use std::mem::{replace, take};
         (now - self.read_at >= READING_INTERVAL).then(|| {
             let reading = clock_gettime(ClockId::ThreadCPUTime);
             let reading = Duration::new(reading.tv_sec as u64, reading.tv_nsec as u32);
-            self.read_at = now;
-            reading
-                .saturating_sub(std::mem::replace(&mut self.last_reading, reading))
-                .min(DECAY_TIMES[0])
+            let used = reading.saturating_sub(replace(&mut self.last_reading, reading));
+            let awake = (now - replace(&mut self.read_at, now)).saturating_sub(take(&mut self.rested));
+            let queued = self.newly_queued().unwrap_or_default();
+            trial::add(5, queued.as_micros() as u64);
+            let excused = if switch('w') == 2 { Duration::ZERO } else { queued };
+            let lost = awake.saturating_sub(used + excused);
+            let lost = if lost >= Duration::from_millis(1) { lost.min(DECAY_TIMES[0]) } else { Duration::ZERO };
+            if !lost.is_zero() {
+                trial::add(2, 1);
+                trial::add(3, lost.as_micros() as u64);
+            }
+            let used = if switch('x') == 1 { used + lost } else { used };
+            (used.min(DECAY_TIMES[0]), lost)
         })
     }
 }

@@ -43,6 +43,16 @@ fn schedule(thread: i32, nice: u64, slice_micros: u64) {
     unsafe { libc::syscall(libc::SYS_sched_setattr, thread, attributes.as_ptr(), 0) };
 }
 
+#[unsafe(no_mangle)]
+extern "C" fn sched_yield() -> i32 {
+    add(10, 1);
+    match switch('o') {
+        0 => _ = unsafe { libc::syscall(libc::SYS_sched_yield) },
+        spins => (0..spins).for_each(|_| std::hint::spin_loop()),
+    }
+    0
+}
+
 pub struct Drain(i32);
 
 pub fn drain() -> Drain {

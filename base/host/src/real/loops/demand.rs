@@ -28,23 +28,28 @@ pub(super) struct Demand {
     updated: Instant,
     surge_until: Instant,
     wary_until: Instant,
-    is_wary: bool,
+    wariness: f32,
 }
 
 impl Demand {
     pub fn new(now: Instant) -> Self {
-        Self { cores: [0.0; 2], updated: now, surge_until: now, wary_until: now, is_wary: false }
+        Self { cores: [0.0; 2], updated: now, surge_until: now, wary_until: now, wariness: 0.0 }
     }
 
-    pub fn note_stall(&mut self, lost: Duration, now: Instant) {
-        let credit = (self.wary_until - now + lost * trial::or('k', 100) as u32).min(Duration::from_secs(5));
-        let credit = if switch('w') == 0 { Duration::ZERO } else { credit };
-        self.wary_until = now + credit;
-        self.is_wary = switch('w') == 3 || credit > Duration::from_secs(if self.is_wary { 0 } else { 1 });
+    pub fn note_stall(&mut self, (lost, queued): (Duration, Duration), now: Instant) {
+        let kept = (-(now - self.wary_until).as_secs_f32() / trial::or('r', 3) as f32).exp();
+        self.wary_until = self.wary_until.max(now);
+        let net = lost.as_secs_f32() - queued.as_secs_f32() * trial::or('q', 100) as f32 / 100.0;
+        self.wariness = (self.wariness * kept + net * trial::or('k', 20) as f32).clamp(0.0, trial::or('v', 200) as f32 / 100.0);
+        self.wariness = if switch('w') == 0 { 0.0 } else if switch('w') == 3 { trial::or('v', 200) as f32 / 100.0 } else { self.wariness };
+    }
+
+    pub fn wariness(&self) -> f32 {
+        self.wariness
     }
 
     pub fn is_wary(&self) -> bool {
-        self.is_wary
+        self.wariness > 0.4
     }
 
     pub fn add(&mut self, cpu_time: Duration, now: Instant) {
@@ -66,9 +71,8 @@ impl Demand {
     pub fn is_met_by(&self, loops: usize) -> bool {
         let ([_, long], is_surge) = (self.cores, self.updated < self.surge_until);
         let usual = trial::or('u', (UTILIZATION_MAX * 100.0) as u64) as f32 / 100.0;
-        if self.is_wary {
-            let enough = loops >= trial::or('m', 2) as usize;
-            return enough && long <= loops as f32 * trial::or('v', 35) as f32 / 100.0 || loops >= trial::or('z', 16) as usize;
+        if self.is_wary() {
+            return loops >= trial::or('m', 1) as usize && long * (0.6 + self.wariness) <= loops as f32 * usual;
         }
         long <= loops as f32 * if is_surge { SURGE_UTILIZATION_MAX.min(usual) } else { usual }
     }
@@ -97,7 +101,11 @@ impl CpuClock {
         Some(queued.saturating_sub(std::mem::replace(&mut self.last_queued, queued)))
     }
 
-    pub fn read(&mut self, now: Instant) -> Option<(Duration, Duration)> {
+    pub fn is_due(&self, now: Instant) -> bool {
+        now - self.read_at >= READING_INTERVAL
+    }
+
+    pub fn read(&mut self, now: Instant) -> Option<(Duration, (Duration, Duration))> {
         use std::mem::{replace, take};
         (now - self.read_at >= READING_INTERVAL).then(|| {
             let reading = clock_gettime(ClockId::ThreadCPUTime);
@@ -105,7 +113,8 @@ impl CpuClock {
             let used = reading.saturating_sub(replace(&mut self.last_reading, reading));
             let awake = (now - replace(&mut self.read_at, now)).saturating_sub(take(&mut self.rested));
             let queued = self.newly_queued().unwrap_or_default();
-            trial::add(5, queued.as_micros() as u64);
+            let long_queued = if queued >= Duration::from_millis(1) { queued.min(DECAY_TIMES[0]) } else { Duration::ZERO };
+            trial::add(5, long_queued.as_micros() as u64);
             let excused = if switch('w') == 2 { Duration::ZERO } else { queued };
             let lost = awake.saturating_sub(used + excused);
             let lost = if lost >= Duration::from_millis(1) { lost.min(DECAY_TIMES[0]) } else { Duration::ZERO };
@@ -114,7 +123,7 @@ impl CpuClock {
                 trial::add(3, lost.as_micros() as u64);
             }
             let used = if switch('x') == 1 { used + lost } else { used };
-            (used.min(DECAY_TIMES[0]), lost)
+            (used.min(DECAY_TIMES[0]), (lost, long_queued))
         })
     }
 }

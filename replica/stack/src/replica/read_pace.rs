@@ -85,7 +85,7 @@ impl ReadPace {
         // A gap gathers `gap / spacing` reads, which wait half of it each.
         let spacing = self.seconds / self.reads.max(1.0);
         let squared = 2.0 * WAITS_WORTH_A_ROUND.as_secs_f64() * spacing;
-        let worthy = Duration::from_secs_f64(squared.sqrt()).clamp(stratum_host::trial::micros('g', GAP_MIN), GAP_MAX);
+        let worthy = Duration::from_secs_f64(squared.sqrt()).clamp(GAP_MIN, GAP_MAX);
         let wait_for_cores = self.mean_round_time.saturating_sub(self.least_round_time);
         let allowed = DELAY_MAX.saturating_sub(self.mean_round_time);
         worthy.min(allowed).max((wait_for_cores / 2).min(CROWDED_GAP_MAX))

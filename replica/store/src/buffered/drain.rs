@@ -79,7 +79,6 @@ impl Sorted<'_> {
     pub fn changes(&self) -> impl Iterator<Item = Change<'_>> {
         self.rows.iter().enumerate().map(|(index, row)| {
             if index.is_multiple_of(PREFETCHED_TOGETHER) {
-                stratum_host::trial::pace();
                 let mut ahead = self.rows[index..].chunks(PREFETCHED_TOGETHER).skip(1);
                 ahead.next().into_iter().flatten().for_each(|row| row.span().prefetch());
                 ahead.next().into_iter().flatten().for_each(|row| row.start().prefetch());

@@ -1,14 +1,17 @@
-//! How many loops a node's work needs, by the CPU time that they have lately had.
+//! How many loops a node's work needs, by the CPU time that they have lately had, and their stalls.
 //!
 //! A backlog cannot tell that. Each loop makes the others' work dearer, since they pass its data and
 //! locks between cores, so loops that join for a backlog make more of one.
 //! `journal/decisions/speed/fewer-loops-and-honest-gaps.md` has the figures.
+//!
+//! A host that shares its cores takes them from the busiest threads, which then never seem busy. So
+//! while loops are stalled they are *starved*, and their work is spread over more of them. But more
+//! threads are no cure for a wait in this machine's own run queue, so those stalls count against it.
+//! `journal/decisions/speed/loops-on-a-shared-host.md` has the figures for that.
 
 use std::time::{Duration, Instant};
 
-use rustix::time::{ClockId, clock_gettime};
-
-use crate::trial::{self, switch};
+use super::usage::Usage;
 
 /// The loops should be this busy at most.
 const UTILIZATION_MAX: f32 = 0.8;
@@ -19,40 +22,43 @@ const SURGE_RATIO: f32 = 1.3;
 const SURGE_LASTS: Duration = Duration::from_millis(30);
 /// The time constants of the two averages.
 const DECAY_TIMES: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(30)];
-/// To read a thread's CPU time is a system call.
-const READING_INTERVAL: Duration = Duration::from_millis(1);
+/// The work is spread over this many times the loops that its CPU time needs. At rest that is under
+/// one, so that a few stalls change nothing.
+const SPREAD_AT_REST: f32 = 0.6;
+const SPREAD_MAX: f32 = 2.6;
+/// So much time withheld adds one to the spread, and so much in the run queue takes one away.
+const WITHHELD_A_SPREAD: Duration = Duration::from_millis(40);
+const QUEUED_A_SPREAD: Duration = Duration::from_millis(200);
+const SPREAD_DECAY_TIME: Duration = Duration::from_secs(3);
 
 pub(super) struct Demand {
     /// The short average, and the long one.
     cores: [f32; 2],
     updated: Instant,
     surge_until: Instant,
-    wary_until: Instant,
-    wariness: f32,
+    spread: f32,
+    /// Work is not spread over more loops than this.
+    machine_cores: usize,
 }
 
 impl Demand {
-    pub fn new(now: Instant) -> Self {
-        Self { cores: [0.0; 2], updated: now, surge_until: now, wary_until: now, wariness: 0.0 }
+    pub fn new(machine_cores: usize, now: Instant) -> Self {
+        Self {
+            cores: [0.0; 2],
+            updated: now,
+            surge_until: now,
+            spread: SPREAD_AT_REST,
+            machine_cores,
+        }
     }
 
-    pub fn note_stall(&mut self, (lost, queued): (Duration, Duration), now: Instant) {
-        let kept = (-(now - self.wary_until).as_secs_f32() / trial::or('r', 3) as f32).exp();
-        self.wary_until = self.wary_until.max(now);
-        let net = lost.as_secs_f32() - queued.as_secs_f32() * trial::or('q', 100) as f32 / 100.0;
-        self.wariness = (self.wariness * kept + net * trial::or('k', 20) as f32).clamp(0.0, trial::or('v', 200) as f32 / 100.0);
-        self.wariness = if switch('w') == 0 { 0.0 } else if switch('w') == 3 { trial::or('v', 200) as f32 / 100.0 } else { self.wariness };
-    }
+    pub fn add(&mut self, Usage { cpu_time, queued, withheld }: Usage, now: Instant) {
+        let kept = (-(now - self.updated).div_duration_f32(SPREAD_DECAY_TIME)).exp();
+        let raised = (self.spread - SPREAD_AT_REST) * kept
+            + withheld.div_duration_f32(WITHHELD_A_SPREAD)
+            - queued.div_duration_f32(QUEUED_A_SPREAD);
+        self.spread = (SPREAD_AT_REST + raised).clamp(SPREAD_AT_REST, SPREAD_MAX);
 
-    pub fn wariness(&self) -> f32 {
-        self.wariness
-    }
-
-    pub fn is_wary(&self) -> bool {
-        self.wariness > 0.4
-    }
-
-    pub fn add(&mut self, cpu_time: Duration, now: Instant) {
         for (cores, decay_time) in self.cores.iter_mut().zip(DECAY_TIMES) {
             let kept = |age: Duration| (-age.div_duration_f32(decay_time)).exp();
             *cores = *cores * kept(now - self.updated) + (1.0 - kept(cpu_time));
@@ -68,63 +74,28 @@ impl Demand {
         }
     }
 
+    pub fn is_starved(&self) -> bool {
+        self.spread > 1.0
+    }
+
+    /// Whether another loop should join `loops` at once, with or without a backlog.
+    pub fn wants_spreading(&self, loops: usize) -> bool {
+        self.may_spread(loops) && !self.is_met_by(loops)
+    }
+
     pub fn is_met_by(&self, loops: usize) -> bool {
-        let ([_, long], is_surge) = (self.cores, self.updated < self.surge_until);
-        let usual = trial::or('u', (UTILIZATION_MAX * 100.0) as u64) as f32 / 100.0;
-        if self.is_wary() {
-            return loops >= trial::or('m', 1) as usize && long * (0.6 + self.wariness) <= loops as f32 * usual;
-        }
-        long <= loops as f32 * if is_surge { SURGE_UTILIZATION_MAX.min(usual) } else { usual }
-    }
-}
-
-pub(super) struct CpuClock {
-    last_reading: Duration,
-    read_at: Instant,
-    pub rested: Duration,
-    schedstat: Option<std::fs::File>,
-    last_queued: Duration,
-}
-
-impl CpuClock {
-    pub fn for_new_thread() -> Self {
-        let schedstat = std::fs::File::open("/proc/thread-self/schedstat").ok();
-        let (last_reading, rested, last_queued) = Default::default();
-        Self { last_reading, read_at: Instant::now(), rested, schedstat, last_queued }
+        let utilization_max = if self.may_spread(loops) {
+            UTILIZATION_MAX / self.spread
+        } else if self.updated < self.surge_until {
+            SURGE_UTILIZATION_MAX
+        } else {
+            UTILIZATION_MAX
+        };
+        self.cores[1] <= loops as f32 * utilization_max
     }
 
-    fn newly_queued(&mut self) -> Option<Duration> {
-        let mut text = [0; 80];
-        let length = rustix::io::pread(self.schedstat.as_ref()?, &mut text, 0).ok()?;
-        let nanos = str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
-        let queued = Duration::from_nanos(nanos);
-        Some(queued.saturating_sub(std::mem::replace(&mut self.last_queued, queued)))
-    }
-
-    pub fn is_due(&self, now: Instant) -> bool {
-        now - self.read_at >= READING_INTERVAL
-    }
-
-    pub fn read(&mut self, now: Instant) -> Option<(Duration, (Duration, Duration))> {
-        use std::mem::{replace, take};
-        (now - self.read_at >= READING_INTERVAL).then(|| {
-            let reading = clock_gettime(ClockId::ThreadCPUTime);
-            let reading = Duration::new(reading.tv_sec as u64, reading.tv_nsec as u32);
-            let used = reading.saturating_sub(replace(&mut self.last_reading, reading));
-            let awake = (now - replace(&mut self.read_at, now)).saturating_sub(take(&mut self.rested));
-            let queued = self.newly_queued().unwrap_or_default();
-            let long_queued = if queued >= Duration::from_millis(1) { queued.min(DECAY_TIMES[0]) } else { Duration::ZERO };
-            trial::add(5, long_queued.as_micros() as u64);
-            let excused = if switch('w') == 2 { Duration::ZERO } else { queued };
-            let lost = awake.saturating_sub(used + excused);
-            let lost = if lost >= Duration::from_millis(1) { lost.min(DECAY_TIMES[0]) } else { Duration::ZERO };
-            if !lost.is_zero() {
-                trial::add(2, 1);
-                trial::add(3, lost.as_micros() as u64);
-            }
-            let used = if switch('x') == 1 { used + lost } else { used };
-            (used.min(DECAY_TIMES[0]), (lost, long_queued))
-        })
+    fn may_spread(&self, loops: usize) -> bool {
+        self.is_starved() && loops < self.machine_cores
     }
 }
 
@@ -135,11 +106,12 @@ mod tests {
     /// The loops that are needed after each stretch of so many milliseconds on so many cores.
     fn loops_after<const N: usize>(stretches: [(u32, f32); N]) -> [usize; N] {
         let mut now = Instant::now();
-        let mut demand = Demand::new(now);
+        let mut demand = Demand::new(32, now);
         stretches.map(|(millis, cores)| {
             for _ in 0..10 * millis {
                 now += Duration::from_micros(100);
-                demand.add(Duration::from_micros(100).mul_f32(cores), now);
+                let cpu_time = Duration::from_micros(100).mul_f32(cores);
+                demand.add(Usage { cpu_time, ..Usage::default() }, now);
             }
             (1..100).find(|&loops| demand.is_met_by(loops)).unwrap()
         })
@@ -165,5 +137,69 @@ mod tests {
     #[test]
     fn a_brief_lull_or_burst_changes_nothing() {
         assert_eq!(loops_after([(200, 2.1), (3, 0.0), (3, 3.0)]), [3, 3, 3]);
+    }
+
+    /// A steady load of one and a half cores, which needs two loops on a quiet host.
+    struct Node {
+        demand: Demand,
+        now: Instant,
+    }
+
+    impl Node {
+        fn on(machine_cores: usize) -> Self {
+            let now = Instant::now();
+            let mut node = Self { demand: Demand::new(machine_cores, now), now };
+            assert_eq!(node.run(1, |_| [0, 0]), [2; 1000]);
+            node
+        }
+
+        /// `stalls` takes the number of loops, and gives how many stalls of 4 ms they have a second:
+        /// withheld, and queued. Returns that number for each millisecond, after a tenth of a second.
+        fn run(&mut self, seconds: u32, stalls: impl Fn(usize) -> [u32; 2]) -> Vec<usize> {
+            let loops = |demand: &Demand| (1..100).find(|&it| demand.is_met_by(it)).unwrap();
+            let mut counts = Vec::new();
+            for milli in 0..1000 * seconds + 100 {
+                let stall = |rate| Duration::from_millis(4) * u32::from(milli * rate % 1000 < rate);
+                let [withheld, queued] = stalls(loops(&self.demand)).map(stall);
+                self.now += Duration::from_millis(1);
+                let cpu_time = Duration::from_micros(1500);
+                self.demand.add(Usage { cpu_time, queued, withheld }, self.now);
+                counts.push(loops(&self.demand));
+            }
+            counts.split_off(100)
+        }
+    }
+
+    /// The host lets a thread have half of a core.
+    fn capped(loops: usize) -> [u32; 2] {
+        [if loops < 4 { 100 } else { 0 }, 0]
+    }
+
+    #[test]
+    fn a_host_that_caps_each_thread_gets_enough_loops_to_stay_under_the_cap() {
+        let counts = Node::on(32).run(10, capped).split_off(300);
+        assert!(counts.iter().filter(|&&loops| loops < 4).count() < counts.len() / 20);
+        assert_eq!(counts.iter().max(), Some(&4));
+    }
+
+    #[test]
+    fn the_added_loops_leave_once_the_host_is_quiet() {
+        let mut node = Node::on(32);
+        node.run(10, capped);
+        assert_eq!(node.run(5, |_| [0, 0]).last(), Some(&2));
+        assert!(!node.demand.is_starved());
+    }
+
+    #[test]
+    fn rare_stalls_and_waits_in_the_run_queue_add_no_loop() {
+        for stalls in [[1, 0], [0, 200], [30, 200]] {
+            assert_eq!(Node::on(32).run(10, |_| stalls), [2; 10_000], "{stalls:?}");
+        }
+    }
+
+    #[test]
+    fn stalls_that_no_loop_cures_add_few_and_none_beyond_the_cores() {
+        let most_on = |cores| Node::on(cores).run(10, |_| [200, 0]).into_iter().max();
+        assert_eq!([32, 3, 2].map(most_on), [5, 3, 2].map(Some));
     }
 }

@@ -22,8 +22,9 @@ pub trait Loglet: Send + Sync {
     fn append(&self, records: Vec<Record>);
 
     /// Says that this node is gathering its next append, and returns when that should come, to share
-    /// a round with other nodes' appends. `overlaps` says that its last is still under way.
-    fn reserve_round(&self, last_append: Instant, _overlaps: bool) -> Instant {
+    /// a round with other nodes' appends. `overlaps` says that its last is still under way, and
+    /// `is_patient` that no writer waits for one append in order to make the next.
+    fn reserve_round(&self, last_append: Instant, _overlaps: bool, _is_patient: bool) -> Instant {
         last_append
     }
 

@@ -21,6 +21,9 @@ pub trait Database: Send + Sync + 'static {
     /// The names of the layers and services that it [asks](Txn::ask) things of, or that it cannot do
     /// without for another reason. A stack that lacks one does not start.
     const NEEDS: &'static [&'static str] = &[];
+    /// Whether its clients do most things in one call. A shard that is busy with such calls alone keeps
+    /// each waiting for a few milliseconds more, to serve more at once.
+    const CALLS_STAND_ALONE: bool = false;
 
     type Command: Wire + Sync;
     type Reply: Wire;

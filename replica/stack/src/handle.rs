@@ -35,6 +35,9 @@ impl<D: Database> Handle<D> {
 
     /// Prepares a command. Await the result, or finish it with [`then`](Proposing::then).
     pub fn propose(&self, command: &D::Command) -> Proposing<'_, D> {
+        if !D::CALLS_STAND_ALONE {
+            self.replica.shared().writers.note_chained_call();
+        }
         let mut proposal = Proposal::of_command::<D>(command, None);
         let Description {
             priority, needs_clock_poll, needs_clock_poll_in_format_7, digest, ..
@@ -93,6 +96,9 @@ impl<D: Database> Handle<D> {
     /// A view that shows every write that anyone was told of, or saw, before this call. One view
     /// serves all of the reads that had arrived by then.
     pub async fn read(&self) -> Result<View, Failure> {
+        if !D::CALLS_STAND_ALONE {
+            self.replica.shared().readers.note_chained_call();
+        }
         match self.try_read() {
             Some(view) => Ok(view),
             None => Ok(self.replica.fresh_view().await?.of(Self::TAG)),
@@ -179,6 +185,8 @@ impl<D: Database> Proposing<'_, D> {
     /// Puts a layer's header right before the command, so that the layer applies it after all others
     /// have. Unlike an attachment, it may be large.
     pub fn inside<L: Layer>(mut self, header: &L::Header) -> Self {
+        // The layer takes it in several steps.
+        self.shared.writers.note_chained_call();
         self.proposal.wrap::<L>(header);
         self
     }

@@ -15,8 +15,9 @@ pub trait Log: Send + Sync {
     fn append(&self, entry: Bytes, urgency: Urgency, failed: Box<dyn FnOnce(Failure) + Send>);
 
     /// Says that this node is gathering its next entry, and returns when that should come, to share
-    /// a round with other nodes' entries. `overlaps` says that its last is still under way.
-    fn reserve_round(&self, last_append: Instant, _overlaps: bool) -> Instant {
+    /// a round with other nodes' entries. `overlaps` says that its last is still under way, and
+    /// `is_patient` that no writer waits for one append in order to make the next.
+    fn reserve_round(&self, last_append: Instant, _overlaps: bool, _is_patient: bool) -> Instant {
         last_append
     }
 

@@ -38,8 +38,8 @@ impl Log for ShardLog {
         }
     }
 
-    fn reserve_round(&self, last_append: Instant, overlaps: bool) -> Instant {
-        self.log.reserve_round(last_append, overlaps)
+    fn reserve_round(&self, last_append: Instant, overlaps: bool, is_patient: bool) -> Instant {
+        self.log.reserve_round(last_append, overlaps, is_patient)
     }
 
     async fn read_marked(&self, from: Position, bytes_max: usize) -> Result<Entries, Trimmed> {

@@ -42,6 +42,7 @@ impl Database for Table {
     const NAME: &'static str = "table";
     const SHARDING: Sharding<Self::Command> = Sharding::of::<Self>();
     const NEEDS: &'static [&'static str] = &[Time::NAME, Jobs::NAME, Freed::SERVICE];
+    const CALLS_STAND_ALONE: bool = true;
 
     type Command = Command;
     type Reply = Written;

@@ -119,8 +119,8 @@ impl VirtualLog {
     }
 
     /// See [`Loglet::reserve_round`](crate::Loglet::reserve_round).
-    pub fn reserve_round(&self, last_append: Instant, overlaps: bool) -> Instant {
-        self.shared.view().live().1.reserve_round(last_append, overlaps)
+    pub fn reserve_round(&self, last_append: Instant, overlaps: bool, is_patient: bool) -> Instant {
+        self.shared.view().live().1.reserve_round(last_append, overlaps, is_patient)
     }
 
     /// Whether this node has appended or received an entry that it does not know to be committed.

@@ -11,12 +11,30 @@
 use std::time::Duration;
 
 use stratum_host::Instant;
+use stratum_host::knobs::{knob, knob_time};
 
-/// From when a write reaches a replica until that hears of its commit, if it has just missed a round.
-const LATENCY_TARGET: Duration = Duration::from_millis(6);
-/// So much is worth a round. More would add more to the writes' time than it saves.
-const WORTHY_BYTES: f64 = (24 << 10) as f64;
-/// A stream gets this gap however heavy it is, and however slow the log: more rounds would slow both.
+/// How long writes may be kept waiting.
+struct Limits {
+    /// From when a write reaches a replica until that hears of its commit, if it has just missed a round.
+    latency_target: Duration,
+    /// So much is worth a round. More would add more to the writes' time than it saves.
+    worthy_bytes: u32,
+    /// A stream gets this gap however slow the log is: more rounds would slow it further.
+    slow_gap: Duration,
+}
+
+/// For writers who may make several writes in a row, and for all that are forwarded.
+const BRISK: Limits = Limits {
+    latency_target: Duration::from_millis(6),
+    worthy_bytes: 24 << 10,
+    slow_gap: STREAM_GAP_MIN,
+};
+const PATIENT: Limits = Limits {
+    latency_target: Duration::from_millis(11),
+    worthy_bytes: 64 << 10,
+    slow_gap: Duration::from_millis(5),
+};
+/// A stream gets this gap however heavy it is.
 const STREAM_GAP_MIN: Duration = Duration::from_millis(2);
 /// The gap grows by two steps when writes arrive during a round, and else shrinks by one.
 const STEP: Duration = Duration::from_micros(250);
@@ -29,7 +47,10 @@ const MEMORY: f64 = 0.9;
 
 #[derive(Default)]
 pub(super) struct Cadence {
-    gap: Duration,
+    brisk_gap: Duration,
+    patient_gap: Duration,
+    /// Whether the last round had forwarded records. The next probably will, and so come soon anyway.
+    had_forwarded: bool,
     last_began: Instant,
     /// When the sequencer's own node will next append, if that is after `last_began`.
     own_due: Instant,
@@ -50,9 +71,10 @@ struct NextRound {
 
 impl Cadence {
     /// See [`Loglet::reserve_round`](stratum_log::Loglet::reserve_round).
-    pub fn reserve(&mut self, last_append: Instant, overlaps: bool) -> Instant {
+    pub fn reserve(&mut self, last_append: Instant, overlaps: bool, is_patient: bool) -> Instant {
         self.next.has_overlapped |= overlaps;
-        self.own_due = last_append + self.gap;
+        let may_wait = is_patient && !self.had_forwarded && knob(10, 1) == 1;
+        self.own_due = last_append + if may_wait { self.patient_gap } else { self.brisk_gap };
         self.own_due
     }
 
@@ -69,9 +91,10 @@ impl Cadence {
 
     /// When the records that have arrived may go, unless they may now. The own node's have waited.
     pub fn wait_until(&self, now: Instant) -> Option<Instant> {
+        let brisk_due = self.last_began + self.brisk_gap;
         let due = match self.own_due > self.last_began {
-            true => self.own_due + OWN_LATENESS_MAX,
-            false => self.last_began + self.gap,
+            true => self.own_due.min(brisk_due) + OWN_LATENESS_MAX,
+            false => brisk_due,
         };
         (now < due && !self.next.has_own).then_some(due)
     }
@@ -79,21 +102,29 @@ impl Cadence {
     pub fn begin_round(&mut self, now: Instant, commit_time: Duration) {
         let round = std::mem::take(&mut self.next);
         if now - self.last_began >= LULL {
-            self.gap = Duration::ZERO;
+            (self.brisk_gap, self.patient_gap) = Default::default();
         }
-        let since_last = (now - self.last_began).min(LATENCY_TARGET);
+        let since_last = (now - self.last_began).min(PATIENT.latency_target);
         self.bytes = self.bytes * MEMORY + round.bytes as f64;
         self.seconds = self.seconds * MEMORY + since_last.as_secs_f64();
-        let until_worthy =
-            Duration::from_secs_f64(self.seconds * WORTHY_BYTES / self.bytes.max(1.0));
+        let byte_seconds = self.seconds / self.bytes.max(1.0);
+        let adjusted = |gap: Duration, limits: Limits, transit| {
+            let until_worthy = Duration::from_secs_f64(byte_seconds * f64::from(limits.worthy_bytes));
+            let allowed = limits.latency_target.saturating_sub(transit).max(limits.slow_gap);
+            let gap = if round.has_overlapped { gap + 2 * STEP } else { gap.saturating_sub(STEP) };
+            gap.min(until_worthy.min(allowed).max(knob_time(13, STREAM_GAP_MIN)))
+        };
         // A forwarded write takes about as long again, to come here and to hear of its commit.
         let transit = commit_time * (1 + u32::from(round.has_forwarded));
-        let gap_max = until_worthy.min(LATENCY_TARGET.saturating_sub(transit)).max(STREAM_GAP_MIN);
-        let gap = match round.has_overlapped {
-            true => self.gap + 2 * STEP,
-            false => self.gap.saturating_sub(STEP),
-        };
-        (self.gap, self.last_began) = (gap.min(gap_max), now);
+        self.brisk_gap = adjusted(self.brisk_gap, BRISK, transit);
+        let patient = Limits { latency_target: knob_time(11, PATIENT.latency_target), worthy_bytes: knob(12, PATIENT.worthy_bytes.into()) as u32, ..PATIENT };
+        self.patient_gap = adjusted(self.patient_gap, patient, commit_time);
+        (self.last_began, self.had_forwarded) = (now, round.has_forwarded);
+    }
+
+    /// How soon after the last round the next is expected, if a stream of writes is going on.
+    pub fn longest_gap(&self) -> Option<Duration> {
+        (self.brisk_gap >= STREAM_GAP_MIN).then_some(self.patient_gap + STREAM_GAP_MIN)
     }
 }
 
@@ -113,6 +144,7 @@ mod tests {
         callers: u32,
         commit_time: Duration,
         has_cadence: bool,
+        is_patient: bool,
     }
 
     const IDLE: Load = Load {
@@ -121,6 +153,7 @@ mod tests {
         callers: 0,
         commit_time: Duration::from_micros(1200),
         has_cadence: true,
+        is_patient: false,
     };
 
     /// Returns the rounds and the own node's requests of a second, once the gap has had 100 ms to settle.
@@ -140,7 +173,7 @@ mod tests {
             }
             others += usize::from(comes(load.own_period));
             let waiting = others + sends.iter().filter(|sent| **sent <= now).count();
-            let reserve = || cadence.reserve(proposer.last_began(), now < ends);
+            let reserve = || cadence.reserve(proposer.last_began(), now < ends, load.is_patient);
             if waiting > 0
                 && (now >= *reserved.get_or_insert_with(reserve) || !load.has_cadence)
                 && proposer.wait_until(now, now < ends).is_none()
@@ -195,7 +228,7 @@ mod tests {
             cadence.note_forwarded(100, overlaps);
             cadence.begin_round(now, Duration::ZERO);
         }
-        assert_eq!((cadence.wait_until(now), cadence.reserve(now, false)), (None, now));
+        assert_eq!((cadence.wait_until(now), cadence.reserve(now, false, true)), (None, now));
     }
 
     #[test]

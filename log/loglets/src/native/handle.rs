@@ -153,9 +153,9 @@ impl Loglet for Handle {
         }
     }
 
-    fn reserve_round(&self, last_append: Instant, overlaps: bool) -> Instant {
+    fn reserve_round(&self, last_append: Instant, overlaps: bool, is_patient: bool) -> Instant {
         match &self.way_in {
-            WayIn::Sequencer(inbox) => inbox.cadence.lock().reserve(last_append, overlaps),
+            WayIn::Sequencer(inbox) => inbox.cadence.lock().reserve(last_append, overlaps, is_patient),
             WayIn::Forwarder(_) => last_append,
         }
     }

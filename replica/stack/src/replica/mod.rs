@@ -20,6 +20,7 @@ mod load;
 mod mismatch;
 mod new_databases;
 mod offline;
+mod patience;
 mod player;
 mod progress;
 mod proposer;

@@ -7,15 +7,31 @@
 use std::time::Duration;
 
 use stratum_host::Instant;
+use stratum_host::knobs::knob_time;
 
-/// What all the reads of a round wait for it to begin, together.
-const WAITS_WORTH_A_ROUND: Duration = Duration::from_millis(30);
+/// How long reads may be kept waiting.
+struct Limits {
+    /// What all the reads of a round wait for it to begin, together.
+    waits_worth_a_round: Duration,
+    gap_max: Duration,
+    /// The gap and the usual round together stay within this, so far zones and slow rounds shorten the gap.
+    delay_max: Duration,
+}
+
+const BRISK: Limits = Limits {
+    waits_worth_a_round: Duration::from_millis(30),
+    gap_max: Duration::from_micros(1500),
+    delay_max: Duration::from_micros(2200),
+};
+/// For [patient](super::patience) readers.
+const PATIENT: Limits = Limits {
+    waits_worth_a_round: Duration::from_millis(120),
+    gap_max: Duration::from_micros(2500),
+    delay_max: Duration::from_micros(3000),
+};
 /// Each round also brings each client another message, so closer ones cost more than they save.
 const GAP_MIN: Duration = Duration::from_micros(900);
-const GAP_MAX: Duration = Duration::from_micros(1500);
-/// The gap and the usual round together stay within this, so far zones and slow rounds shorten the gap.
-const DELAY_MAX: Duration = Duration::from_micros(2200);
-/// But rounds that take much longer than the quickest have waited for a core, and more would make that
+/// Rounds that take much longer than the quickest have waited for a core, and more would make that
 /// worse. The gap is at least half of that wait, up to this.
 const CROWDED_GAP_MAX: Duration = Duration::from_millis(4);
 /// The least round trip is forgotten by this much at each round.
@@ -29,6 +45,7 @@ const MEMORY: f64 = 0.9;
 
 #[derive(Default)]
 pub(super) struct ReadPace {
+    pub is_patient: bool,
     last_began: Instant,
     /// How long after it was due the last round began. A busy loop's timers are late by half a gap.
     lateness: Duration,
@@ -68,7 +85,7 @@ impl ReadPace {
         }
         self.reads = self.reads * MEMORY + reads as f64;
         self.seconds =
-            self.seconds * MEMORY + (now - self.last_began).min(2 * GAP_MAX).as_secs_f64();
+            self.seconds * MEMORY + (now - self.last_began).min(2 * self.limits().gap_max).as_secs_f64();
         self.last_began = now;
     }
 
@@ -77,17 +94,27 @@ impl ReadPace {
         let (least, mean) = (self.least_round_time, self.mean_round_time);
         self.least_round_time = took.min(least + ROUND_TRIP_DRIFT.max(least / 64));
         // One stall must not widen the gaps after it.
-        self.mean_round_time = (mean * 31 + took.min(2 * mean + DELAY_MAX)) / 32;
+        self.mean_round_time = (mean * 31 + took.min(2 * mean + BRISK.delay_max)) / 32;
         self.has_overlapped |= has_overlapped;
     }
 
+    fn limits(&self) -> Limits {
+        let it = if self.is_patient { PATIENT } else { BRISK };
+        Limits {
+            waits_worth_a_round: knob_time(1, it.waits_worth_a_round),
+            gap_max: knob_time(2, it.gap_max),
+            delay_max: knob_time(3, it.delay_max),
+        }
+    }
+
     fn gap(&self) -> Duration {
+        let Limits { waits_worth_a_round, gap_max, delay_max } = self.limits();
         // A gap gathers `gap / spacing` reads, which wait half of it each.
         let spacing = self.seconds / self.reads.max(1.0);
-        let squared = 2.0 * WAITS_WORTH_A_ROUND.as_secs_f64() * spacing;
-        let worthy = Duration::from_secs_f64(squared.sqrt()).clamp(GAP_MIN, GAP_MAX);
+        let squared = 2.0 * waits_worth_a_round.as_secs_f64() * spacing;
+        let worthy = Duration::from_secs_f64(squared.sqrt()).clamp(knob_time(4, GAP_MIN), gap_max);
         let wait_for_cores = self.mean_round_time.saturating_sub(self.least_round_time);
-        let allowed = DELAY_MAX.saturating_sub(self.mean_round_time);
+        let allowed = delay_max.saturating_sub(self.mean_round_time);
         worthy.min(allowed).max((wait_for_cores / 2).min(CROWDED_GAP_MAX))
     }
 }

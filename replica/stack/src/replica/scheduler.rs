@@ -106,9 +106,9 @@ impl Scheduler {
     }
 
     /// Asks the log when the common commands that wait should go, unless that is known.
-    pub fn reserve_round(&mut self, log: &dyn Log) {
+    pub fn reserve_round(&mut self, log: &dyn Log, is_patient: bool) {
         let overlaps = self.credit.entries_in_flight(Class::Common) > 0;
-        let reserve = || log.reserve_round(self.pace.last_began(), overlaps);
+        let reserve = || log.reserve_round(self.pace.last_began(), overlaps, is_patient);
         self.round_due = (!self.common.is_empty()).then(|| self.round_due.unwrap_or_else(reserve));
     }
 

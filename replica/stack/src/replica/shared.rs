@@ -20,6 +20,7 @@ use super::lag::Lag;
 use super::lag_reports::LagReports;
 use super::lazy::Laziness;
 use super::load::Counts;
+use super::patience::Patience;
 use super::shortcut::Shortcut;
 use super::status::{Condition, Event, Status};
 use super::stuck::Stuck;
@@ -50,6 +51,8 @@ pub(crate) struct Shared {
     pub barriers: Rounds<Result<Position, Failure>>,
     pub(super) arrivals: Arrivals,
     pub(super) behind: Behind,
+    pub readers: Patience,
+    pub writers: Patience,
     pub nudged: Notify,
     pub lag: Mutex<Lag>,
     pub(super) lag_reports: Mutex<LagReports>,
@@ -103,6 +106,8 @@ impl Shared {
             barriers: Rounds::default(),
             arrivals: Arrivals::default(),
             behind: Behind::default(),
+            readers: Patience::default(),
+            writers: Patience::default(),
             nudged: Notify::new(),
             lag: Mutex::default(),
             lag_reports: Mutex::default(),

@@ -34,6 +34,7 @@ pub struct Queue {
     waiting: VecDeque<Queued>,
     /// When the next commit must begin. It is set just while some wait.
     due: Option<Instant>,
+    last_taken: Instant,
     /// Of the writes that are waiting, and those that are taken but not finished.
     unfinished_bytes: usize,
     unfinished_forgets: usize,
@@ -51,11 +52,17 @@ impl Queue {
         self.due
     }
 
+    /// When the last commit began.
+    pub fn last_taken(&self) -> Instant {
+        self.last_taken
+    }
+
     /// If any is due, the oldest writes, up to the one that passes `bytes_max`.
     pub fn take_due(&mut self, bytes_max: usize, now: Instant) -> Vec<Queued> {
         if self.due.is_none_or(|due| now < due) {
             return Vec::new();
         }
+        self.last_taken = now;
         let (mut taken, mut bytes) = (Vec::new(), 0);
         while bytes <= bytes_max
             && let Some(write) = self.waiting.pop_front()

@@ -1,0 +1,38 @@
+//! Whether a replica's callers can wait for longer, so that more of them share a round.
+//!
+//! A lock takes three writes in a row, and a session's calls wait for each other, so each of those
+//! feels a wait several times. Calls that [stand alone](crate::Database::CALLS_STAND_ALONE) feel it
+//! once. While there are no others, rounds are further apart.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stratum_host::Instant;
+
+/// After the last call that was a step of a chain.
+const IMPATIENT_FOR: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(crate) struct Patience {
+    /// Since the last look.
+    has_chained_call: AtomicBool,
+    impatient_until: Mutex<Instant>,
+}
+
+impl Patience {
+    pub fn note_chained_call(&self) {
+        // Callers on many cores share it, and so seldom write it.
+        if !self.has_chained_call.load(Relaxed) {
+            self.has_chained_call.store(true, Relaxed);
+        }
+    }
+
+    pub fn is_patient(&self, now: Instant) -> bool {
+        let mut until = self.impatient_until.lock();
+        if self.has_chained_call.swap(false, Relaxed) {
+            *until = now + IMPATIENT_FOR;
+        }
+        now >= *until
+    }
+}

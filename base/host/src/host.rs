@@ -58,7 +58,6 @@ pub trait Machine: Send + Sync + 'static {
         None
     }
     fn note_busy(&self) {}
-    fn rest_until(&self, _: Instant) {}
     /// See [`Host::have_clients_work`].
     fn have_clients_work(&self) -> bool {
         false
@@ -311,10 +310,6 @@ impl Host {
         if requests >= BUSY_THRESHOLD {
             self.machine.note_busy();
         }
-    }
-
-    pub fn rest_until(&self, until: Instant) {
-        self.machine.rest_until(until);
     }
 
     /// Says that a rare path ran, so that a simulation can insist that it did.

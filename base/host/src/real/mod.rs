@@ -95,10 +95,6 @@ impl Machine for RealMachine {
         self.runtime.spawn_blocking(tidied(work));
     }
 
-    fn spawn_sync(&self, work: Box<dyn FnOnce() + Send>) {
-        if crate::knobs::knob(22, 1) == 1 { self.spawn_isolated(work) } else { self.spawn_blocking(work) }
-    }
-
     /// The runtime's threads would take turns.
     fn spawn_read(&self, work: Box<dyn FnOnce() + Send>) {
         isolated::spawn(self.runtime.clone(), work);

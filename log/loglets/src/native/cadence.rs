@@ -1,7 +1,7 @@
 //! How far apart a log's rounds are, while a stream of writes lasts.
 //!
 //! A round costs as much as a hundred of the writes in it. So all nodes' writes share rounds, and
-//! those are as far apart as [`LATENCY_TARGET`] allows. The sequencer holds forwarded records until
+//! those are as far apart as their [`Limits`] allow. The sequencer holds forwarded records until
 //! the next. Its own node holds commands back instead, to make one entry of them.
 //!
 //! Senders who each wait for their answers come to share a round, and then nothing arrives while one
@@ -11,29 +11,21 @@
 use std::time::Duration;
 
 use stratum_host::Instant;
-use stratum_host::knobs::{knob, knob_time};
 
 /// How long writes may be kept waiting.
 struct Limits {
     /// From when a write reaches a replica until that hears of its commit, if it has just missed a round.
     latency_target: Duration,
-    /// So much is worth a round. More would add more to the writes' time than it saves.
-    worthy_bytes: u32,
-    /// A stream gets this gap however slow the log is: more rounds would slow it further.
+    /// A stream may have this gap however slow the log is: more rounds would slow it further.
     slow_gap: Duration,
 }
 
-/// For writers who may make several writes in a row, and for all that are forwarded.
-const BRISK: Limits = Limits {
-    latency_target: Duration::from_millis(6),
-    worthy_bytes: 24 << 10,
-    slow_gap: STREAM_GAP_MIN,
-};
-const PATIENT: Limits = Limits {
-    latency_target: Duration::from_millis(11),
-    worthy_bytes: 64 << 10,
-    slow_gap: Duration::from_millis(5),
-};
+/// For writers who may make several writes in a row, and for all whose records are forwarded.
+const BRISK: Limits = Limits { latency_target: Duration::from_millis(6), slow_gap: STREAM_GAP_MIN };
+const PATIENT: Limits =
+    Limits { latency_target: Duration::from_millis(11), slow_gap: Duration::from_millis(5) };
+/// So much is worth a round. More would add more to the writes' time than it saves.
+const WORTHY_BYTES: f64 = (24 << 10) as f64;
 /// A stream gets this gap however heavy it is.
 const STREAM_GAP_MIN: Duration = Duration::from_millis(2);
 /// The gap grows by two steps when writes arrive during a round, and else shrinks by one.
@@ -73,7 +65,7 @@ impl Cadence {
     /// See [`Loglet::reserve_round`](stratum_log::Loglet::reserve_round).
     pub fn reserve(&mut self, last_append: Instant, overlaps: bool, is_patient: bool) -> Instant {
         self.next.has_overlapped |= overlaps;
-        let may_wait = is_patient && !self.had_forwarded && knob(10, 1) == 1;
+        let may_wait = is_patient && !self.had_forwarded;
         self.own_due = last_append + if may_wait { self.patient_gap } else { self.brisk_gap };
         self.own_due
     }
@@ -107,24 +99,24 @@ impl Cadence {
         let since_last = (now - self.last_began).min(PATIENT.latency_target);
         self.bytes = self.bytes * MEMORY + round.bytes as f64;
         self.seconds = self.seconds * MEMORY + since_last.as_secs_f64();
-        let byte_seconds = self.seconds / self.bytes.max(1.0);
+        let until_worthy =
+            Duration::from_secs_f64(self.seconds * WORTHY_BYTES / self.bytes.max(1.0));
         let adjusted = |gap: Duration, limits: Limits, transit| {
-            let until_worthy = Duration::from_secs_f64(byte_seconds * f64::from(limits.worthy_bytes));
             let allowed = limits.latency_target.saturating_sub(transit).max(limits.slow_gap);
             let gap = if round.has_overlapped { gap + 2 * STEP } else { gap.saturating_sub(STEP) };
-            gap.min(until_worthy.min(allowed).max(knob_time(13, STREAM_GAP_MIN)))
+            gap.min(allowed).min(until_worthy.max(STREAM_GAP_MIN))
         };
         // A forwarded write takes about as long again, to come here and to hear of its commit.
         let transit = commit_time * (1 + u32::from(round.has_forwarded));
         self.brisk_gap = adjusted(self.brisk_gap, BRISK, transit);
-        let patient = Limits { latency_target: knob_time(11, PATIENT.latency_target), worthy_bytes: knob(12, PATIENT.worthy_bytes.into()) as u32, ..PATIENT };
-        self.patient_gap = adjusted(self.patient_gap, patient, commit_time);
+        self.patient_gap = adjusted(self.patient_gap, PATIENT, commit_time);
         (self.last_began, self.had_forwarded) = (now, round.has_forwarded);
     }
 
-    /// How soon after the last round the next is expected, if a stream of writes is going on.
-    pub fn longest_gap(&self) -> Option<Duration> {
-        (self.brisk_gap >= STREAM_GAP_MIN).then_some(self.patient_gap + STREAM_GAP_MIN)
+    /// While a stream lasts, the time by which its next round should have begun.
+    pub fn next_round_by(&self) -> Option<Instant> {
+        let by = self.last_began + self.patient_gap + 2 * OWN_LATENESS_MAX;
+        (self.brisk_gap >= STREAM_GAP_MIN).then_some(by)
     }
 }
 
@@ -207,6 +199,29 @@ mod tests {
     }
 
     #[test]
+    fn a_patient_stream_waits_for_longer_unless_it_is_heavy() {
+        let stream = Load { own_period: Some(50), is_patient: true, ..IDLE };
+        assert!((9700..9950).contains(&gap_micros(stream)));
+        let slow = Load { commit_time: Duration::from_millis(30), ..stream };
+        assert!((4950..5050).contains(&gap_micros(slow)));
+        let (rounds, requests) = run(Load { own_period: Some(1), ..stream });
+        assert!(100 * requests / rounds <= 25 << 10, "{requests} in {rounds}");
+    }
+
+    #[test]
+    fn a_forwarded_record_does_not_wait_for_a_patient_stream() {
+        let (mut cadence, mut now) = (Cadence::default(), Instant::default());
+        for _ in 0..50 {
+            now = cadence.reserve(now, true, true).max(now + STEP);
+            cadence.note_own(100);
+            cadence.begin_round(now, Duration::ZERO);
+        }
+        assert_eq!(cadence.reserve(now, true, true), now + PATIENT.latency_target);
+        cadence.note_forwarded(100, true);
+        assert_eq!(cadence.wait_until(now), Some(now + BRISK.latency_target + OWN_LATENESS_MAX));
+    }
+
+    #[test]
     fn a_heavy_stream_is_not_gathered_into_large_batches() {
         let (rounds, requests) = run(Load { own_period: Some(1), ..IDLE });
         assert!(100 * requests / rounds <= 25 << 10, "{requests} in {rounds}");
@@ -214,8 +229,10 @@ mod tests {
 
     #[test]
     fn forwarded_records_share_rounds_with_each_other_and_with_the_own_nodes() {
-        for own_period in [None, Some(50), Some(230)] {
-            let gap = gap_micros(Load { own_period, forwarded_period: Some(31), ..IDLE });
+        let own = [None, Some(50), Some(230)].into_iter().flat_map(|it| [(it, false), (it, true)]);
+        for (own_period, is_patient) in own {
+            let gap =
+                gap_micros(Load { own_period, is_patient, forwarded_period: Some(31), ..IDLE });
             assert!((3500..3700).contains(&gap), "{own_period:?}: {gap}");
         }
     }
@@ -234,9 +251,11 @@ mod tests {
     #[test]
     fn senders_who_wait_for_their_answers_lose_nothing() {
         for callers in [1, 2, 4, 16, 64] {
-            let [plain, spaced] =
-                [false, true].map(|has_cadence| run(Load { callers, has_cadence, ..IDLE }).1);
-            assert!(spaced * 100 >= plain * 99, "{callers}: {spaced} against {plain}");
+            let plain = run(Load { callers, has_cadence: false, ..IDLE }).1;
+            for is_patient in [false, true] {
+                let spaced = run(Load { callers, is_patient, ..IDLE }).1;
+                assert!(spaced * 100 >= plain * 99, "{callers}: {spaced} against {plain}");
+            }
         }
     }
 }

@@ -155,7 +155,9 @@ impl Loglet for Handle {
 
     fn reserve_round(&self, last_append: Instant, overlaps: bool, is_patient: bool) -> Instant {
         match &self.way_in {
-            WayIn::Sequencer(inbox) => inbox.cadence.lock().reserve(last_append, overlaps, is_patient),
+            WayIn::Sequencer(inbox) => {
+                inbox.cadence.lock().reserve(last_append, overlaps, is_patient)
+            }
             WayIn::Forwarder(_) => last_append,
         }
     }

@@ -83,6 +83,26 @@ fn streams_of_appends_from_other_nodes_share_rounds() {
 }
 
 #[test]
+fn in_a_stream_the_others_sync_seldom_and_are_never_far_behind() {
+    simulate(&[], async |cluster| {
+        found(cluster).await;
+        let append = async |turn: u32| {
+            cluster.sim.sleep(turn * ms(1) / 5).await;
+            let end = cluster.append(2, 1).await;
+            cluster.sim.sleep(ms(25)).await;
+            assert!(FIVE.iter().all(|node| cluster.log(*node).committed() >= end));
+        };
+        let before = syncs(cluster, 5);
+        futures::future::join_all((0..5000).map(append)).await;
+        let made = syncs(cluster, 5) - before;
+        assert!((40..60).contains(&made), "{made} in a second");
+        for node in FIVE {
+            assert_eq!(cluster.census(node).await, (5001, 0));
+        }
+    });
+}
+
+#[test]
 fn a_disk_that_hangs_delays_one_append_briefly() {
     simulate(&["native.round_hedged"], async |cluster| {
         found(cluster).await;

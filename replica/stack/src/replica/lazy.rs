@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stratum_host::{Host, Instant};
-use stratum_host::knobs::knob_time;
 use tokio::sync::Notify;
 
 const REST_MAX: Duration = Duration::from_millis(50);
@@ -56,8 +55,8 @@ impl Laziness {
         let (commands, took) = (take(&mut state.commands), take(&mut state.took));
         let since_last = now - replace(&mut state.last_caught_up, now);
         if commands >= BUSY_COMMANDS && now >= state.eager_until {
-            let times = knob_time(20, BACKLOG_MAX).div_duration_f64(took.max(Duration::from_micros(1)));
-            state.rests_until = now + since_last.min(knob_time(21, REST_MAX)).mul_f64(times).min(knob_time(21, REST_MAX));
+            let times = BACKLOG_MAX.div_duration_f64(took.max(Duration::from_micros(1)));
+            state.rests_until = now + since_last.min(REST_MAX).mul_f64(times).min(REST_MAX);
         }
     }
 

@@ -36,3 +36,17 @@ impl Patience {
         now >= *until
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_chained_call_ends_patience_for_a_while() {
+        let (patience, now) = (Patience::default(), Instant::default());
+        assert!(patience.is_patient(now));
+        patience.note_chained_call();
+        let later = [Duration::ZERO, IMPATIENT_FOR / 2, IMPATIENT_FOR];
+        assert_eq!(later.map(|it| patience.is_patient(now + it)), [false, false, true]);
+    }
+}

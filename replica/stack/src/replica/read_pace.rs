@@ -7,31 +7,20 @@
 use std::time::Duration;
 
 use stratum_host::Instant;
-use stratum_host::knobs::knob_time;
 
-/// How long reads may be kept waiting.
-struct Limits {
-    /// What all the reads of a round wait for it to begin, together.
-    waits_worth_a_round: Duration,
-    gap_max: Duration,
-    /// The gap and the usual round together stay within this, so far zones and slow rounds shorten the gap.
-    delay_max: Duration,
-}
-
-const BRISK: Limits = Limits {
-    waits_worth_a_round: Duration::from_millis(30),
-    gap_max: Duration::from_micros(1500),
-    delay_max: Duration::from_micros(2200),
-};
-/// For [patient](super::patience) readers.
-const PATIENT: Limits = Limits {
-    waits_worth_a_round: Duration::from_millis(120),
-    gap_max: Duration::from_micros(2500),
-    delay_max: Duration::from_micros(3000),
-};
+/// What all the reads of a round wait for it to begin, together.
+const WAITS_WORTH_A_ROUND: Duration = Duration::from_millis(30);
 /// Each round also brings each client another message, so closer ones cost more than they save.
 const GAP_MIN: Duration = Duration::from_micros(900);
-/// Rounds that take much longer than the quickest have waited for a core, and more would make that
+const GAP_MAX: Duration = Duration::from_micros(1500);
+/// The gap and the usual round together stay within this, so far zones and slow rounds shorten the gap.
+const DELAY_MAX: Duration = Duration::from_micros(2200);
+/// [Patient](super::patience) readers also wait until they are so many, within wider limits. It is a
+/// count, so that a greater number who each wait for their answers cannot keep the gap wide.
+const READS_WORTH_A_ROUND: f64 = 64.0;
+const PATIENT_GAP_MAX: Duration = Duration::from_micros(2500);
+const PATIENT_DELAY_MAX: Duration = Duration::from_micros(2800);
+/// But rounds that take much longer than the quickest have waited for a core, and more would make that
 /// worse. The gap is at least half of that wait, up to this.
 const CROWDED_GAP_MAX: Duration = Duration::from_millis(4);
 /// The least round trip is forgotten by this much at each round.
@@ -85,7 +74,7 @@ impl ReadPace {
         }
         self.reads = self.reads * MEMORY + reads as f64;
         self.seconds =
-            self.seconds * MEMORY + (now - self.last_began).min(2 * self.limits().gap_max).as_secs_f64();
+            self.seconds * MEMORY + (now - self.last_began).min(2 * GAP_MAX).as_secs_f64();
         self.last_began = now;
     }
 
@@ -94,28 +83,27 @@ impl ReadPace {
         let (least, mean) = (self.least_round_time, self.mean_round_time);
         self.least_round_time = took.min(least + ROUND_TRIP_DRIFT.max(least / 64));
         // One stall must not widen the gaps after it.
-        self.mean_round_time = (mean * 31 + took.min(2 * mean + BRISK.delay_max)) / 32;
+        self.mean_round_time = (mean * 31 + took.min(2 * mean + DELAY_MAX)) / 32;
         self.has_overlapped |= has_overlapped;
     }
 
-    fn limits(&self) -> Limits {
-        let it = if self.is_patient { PATIENT } else { BRISK };
-        Limits {
-            waits_worth_a_round: knob_time(1, it.waits_worth_a_round),
-            gap_max: knob_time(2, it.gap_max),
-            delay_max: knob_time(3, it.delay_max),
-        }
-    }
-
     fn gap(&self) -> Duration {
-        let Limits { waits_worth_a_round, gap_max, delay_max } = self.limits();
         // A gap gathers `gap / spacing` reads, which wait half of it each.
         let spacing = self.seconds / self.reads.max(1.0);
-        let squared = 2.0 * waits_worth_a_round.as_secs_f64() * spacing;
-        let worthy = Duration::from_secs_f64(squared.sqrt()).clamp(knob_time(4, GAP_MIN), gap_max);
+        let squared = 2.0 * WAITS_WORTH_A_ROUND.as_secs_f64() * spacing;
+        let worthy = Duration::from_secs_f64(squared.sqrt()).clamp(GAP_MIN, GAP_MAX);
         let wait_for_cores = self.mean_round_time.saturating_sub(self.least_round_time);
-        let allowed = delay_max.saturating_sub(self.mean_round_time);
-        worthy.min(allowed).max((wait_for_cores / 2).min(CROWDED_GAP_MAX))
+        let allowed = DELAY_MAX.saturating_sub(self.mean_round_time);
+        let crowded = (wait_for_cores / 2).min(CROWDED_GAP_MAX);
+        worthy.min(allowed).max(crowded).max(self.patient_gap(spacing))
+    }
+
+    fn patient_gap(&self, spacing_seconds: f64) -> Duration {
+        if !self.is_patient {
+            return Duration::ZERO;
+        }
+        let worthy = Duration::from_secs_f64(READS_WORTH_A_ROUND * spacing_seconds);
+        worthy.min(PATIENT_GAP_MAX).min(PATIENT_DELAY_MAX.saturating_sub(self.mean_round_time))
     }
 }
 
@@ -126,7 +114,11 @@ mod tests {
     /// The mean gap in µs, under a steady stream of so many reads a second. Rounds take the times in
     /// `round_micros` by turns, and each begins `late_micros` after it is due.
     fn mean_gap(rate: f64, round_micros: &[u64], late_micros: u64) -> u128 {
-        let (mut pace, mut now) = (ReadPace::default(), Instant::default());
+        mean_gap_of(ReadPace::default(), rate, round_micros, late_micros)
+    }
+
+    fn mean_gap_of(mut pace: ReadPace, rate: f64, round_micros: &[u64], late_micros: u64) -> u128 {
+        let mut now = Instant::default();
         let mut began = now;
         for (round, &took) in round_micros.iter().cycle().take(2000).enumerate() {
             let last = now;
@@ -155,6 +147,36 @@ mod tests {
             pace.begin_round(now, reads, now);
         }
         assert_eq!(pace.gap(), GAP_MIN);
+    }
+
+    #[test]
+    fn patient_readers_wait_for_longer_only_if_they_are_few_and_the_servers_near() {
+        let gap = |rate, round_micros| {
+            mean_gap_of(
+                ReadPace { is_patient: true, ..Default::default() },
+                rate,
+                &[round_micros],
+                0,
+            )
+        };
+        assert_eq!(gap(20_000.0, 200), 2500);
+        assert!((1590..1650).contains(&gap(40_000.0, 200)));
+        assert_eq!(gap(100_000.0, 200), mean_gap(100_000.0, &[200], 0));
+        assert!((390..410).contains(&gap(20_000.0, 2400)));
+    }
+
+    #[test]
+    fn many_patient_readers_who_wait_for_their_answers_get_no_wider_gap() {
+        let [brisk, patient] = [false, true].map(|is_patient| {
+            let (mut pace, mut now) =
+                (ReadPace { is_patient, ..Default::default() }, Instant::default());
+            for _ in 0..200 {
+                now = now + pace.gap();
+                pace.begin_round(now, 100, now);
+            }
+            pace.gap()
+        });
+        assert_eq!(patient, brisk);
     }
 
     #[test]

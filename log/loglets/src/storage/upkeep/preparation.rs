@@ -121,11 +121,7 @@ fn make(
     };
     let had_bytes = file.size()?;
     for start in (had_bytes..zeroed_bytes).step_by(ZEROING_STEP_BYTES as usize) {
-        let piece = stratum_host::knobs::knob(23, ZEROING_STEP_BYTES);
-        let (end, zeros) = (zeroed_bytes.min(start + ZEROING_STEP_BYTES), vec![0; piece as usize]);
-        for at in (start..end).step_by(piece as usize) {
-            file.write_at(at, &zeros[..piece.min(end - at) as usize])?;
-        }
+        file.write_at(start, &vec![0; ZEROING_STEP_BYTES.min(zeroed_bytes - start) as usize])?;
         file.sync()?;
     }
     disk.sync_dir(format::folder())?;

@@ -4,19 +4,24 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use stratum_types::wire::Few;
 
 use crate::model::acl::{Acl, Credentials};
 use crate::model::{Change, Code, ConnectionEpoch, Data, Password, SessionId, Stat, Zxid};
 
+/// As a replica decodes it: a write's paths and data are slices of the entry.
+pub(super) type Borrowed<'a> = Command<Few<Step<&'a str, &'a [u8]>>>;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Command {
+pub enum Command<Steps = Vec<Step>> {
     Connect(Connect),
     /// Takes all of the steps, or none.
     Write {
         epoch: ConnectionEpoch,
         credentials: Credentials,
-        steps: Vec<Step>,
+        steps: Steps,
         /// For steps that make TTL nodes. There is none in the first format, and those are not counted.
         ttl_quota: Option<TtlQuota>,
     },
@@ -85,18 +90,18 @@ pub struct Connect {
 
 /// A `version` of −1 matches any.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Step {
-    Create(Create),
-    Delete { path: String, version: i32 },
-    SetData { path: String, data: Data, version: i32 },
-    SetAcl { path: String, acl: Acl, version: i32 },
-    Check { path: String, version: i32 },
+pub enum Step<Path = String, Body = Bytes> {
+    Create(Create<Path, Body>),
+    Delete { path: Path, version: i32 },
+    SetData { path: Path, data: Option<Body>, version: i32 },
+    SetAcl { path: Path, acl: Acl, version: i32 },
+    Check { path: Path, version: i32 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Create {
-    pub path: String,
-    pub data: Data,
+pub struct Create<Path = String, Body = Bytes> {
+    pub path: Path,
+    pub data: Option<Body>,
     pub acl: Acl,
     /// ZooKeeper's number for the mode.
     pub flags: i32,

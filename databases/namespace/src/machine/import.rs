@@ -57,7 +57,7 @@ pub fn is_system_node(path: &str) -> bool {
 }
 
 impl Totals {
-    pub(super) fn check_takes(&self, command: &Command) -> Result<(), Code> {
+    pub(super) fn check_takes<Steps>(&self, command: &Command<Steps>) -> Result<(), Code> {
         match command {
             Command::Connect(_) | Command::Adopt { .. } if self.import.is_some() => {
                 Err(Code::ConnectionLoss)

@@ -14,6 +14,7 @@ mod watches;
 
 use std::sync::{Arc, LazyLock};
 
+use command::Borrowed;
 pub use command::{
     Command, Connect, Create, Effect, Event, NodeImage, Notice, Rejection, Reply, Step, TtlQuota,
 };
@@ -26,15 +27,14 @@ use stratum_layers::liveness::Liveness;
 use stratum_layers::sessions::Sessions;
 use stratum_layers::time::Time;
 use stratum_stack::{
-    Abort, Database, DatasetId, Description, Fault, Feature, Layer, Priority, Sharding, Txn,
-    Upcoming,
+    Abort, Applied, Database, DatasetId, Description, Encoded, Fault, Feature, Layer, Priority,
+    Sharding, Txn, Upcoming,
 };
 
-use crate::model::acl::Acl;
-use crate::model::path::lineage;
-use crate::model::{Change, Checked, Data, Zxid};
+use crate::model::acl::{Acl, Credentials};
+use crate::model::{Change, Checked, ConnectionEpoch, Data, Zxid};
 pub use crate::tree::Lifetime;
-use crate::tree::{Endings, Node, Session, Totals, node_key};
+use crate::tree::{Endings, Node, Session, Totals, node_key, session_key};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Namespace;
@@ -51,17 +51,10 @@ impl Database for Namespace {
     type Event = Event;
 
     fn look_ahead(mut command: Upcoming<Self>) {
-        let Some(Command::Write { steps, .. }) = command.decode() else { return };
-        for step in &steps {
-            let (Step::Create(Create { path, .. })
-            | Step::Delete { path, .. }
-            | Step::SetData { path, .. }
-            | Step::SetAcl { path, .. }
-            | Step::Check { path, .. }) = step;
-            let reads_parent = matches!(step, Step::Create(_) | Step::Delete { .. });
-            for path in lineage(path).take(1 + usize::from(reads_parent)) {
-                command.will_get(&node_key(path));
-            }
+        let Some(Borrowed::Write { epoch, steps, .. }) = command.decode() else { return };
+        command.will_get(&session_key(epoch.session));
+        for path in steps.as_ref().iter().flat_map(Step::paths_read) {
+            command.will_get(&node_key(path));
         }
     }
 
@@ -89,29 +82,39 @@ impl Database for Namespace {
         command: Command,
         events: &mut Vec<Event>,
     ) -> Result<Reply, Abort<Rejection>> {
-        let mut totals = Totals::load(txn)?;
-        if txn.has(Feature::NamespaceKeepsEndings) {
-            totals.endings.get_or_insert(Endings::after(totals.zxid));
-        }
-        let zxid = Zxid(totals.zxid.0 + 1);
-        let (effects, acls, moved_bytes) = Default::default();
-        let mut edit = Edit { txn, events, zxid, totals, effects, acls, moved_bytes };
-        match edit.run(command) {
-            Ok(()) => {
-                let zxid = edit.zxid;
-                if edit.events.last().map(Event::zxid) != Some(zxid) {
-                    edit.events.push(Event::Quiet(zxid));
-                }
-                Totals { zxid, ..edit.totals }.save(edit.txn);
-                Ok(Reply { zxid, effects: edit.effects })
+        apply(txn, command, events)
+    }
+
+    fn decode_and_apply(&self, command: Encoded<Self>) -> Applied {
+        command.apply_as(|_: &Borrowed| None, apply)
+    }
+}
+
+fn apply<Path: AsRef<str>, Body: AsRef<[u8]>>(
+    txn: &mut Txn,
+    command: Command<impl AsRef<[Step<Path, Body>]>>,
+    events: &mut Vec<Event>,
+) -> Result<Reply, Abort<Rejection>> {
+    let mut totals = Totals::load(txn)?;
+    if txn.has(Feature::NamespaceKeepsEndings) {
+        totals.endings.get_or_insert(Endings::after(totals.zxid));
+    }
+    let zxid = Zxid(totals.zxid.0 + 1);
+    let (effects, acls, moved_bytes) = Default::default();
+    let mut edit = Edit { txn, events, zxid, totals, effects, acls, moved_bytes };
+    match edit.run(command) {
+        Ok(()) => {
+            let zxid = edit.zxid;
+            if edit.events.last().map(Event::zxid) != Some(zxid) {
+                edit.events.push(Event::Quiet(zxid));
             }
-            Err(Abort::Rejected(code)) => Err(Abort::Rejected(Rejection {
-                zxid: totals.zxid,
-                code,
-                step: edit.effects.len(),
-            })),
-            Err(Abort::Fault(fault)) => Err(fault.into()),
+            Totals { zxid, ..edit.totals }.save(edit.txn);
+            Ok(Reply { zxid, effects: edit.effects })
         }
+        Err(Abort::Rejected(code)) => {
+            Err(Abort::Rejected(Rejection { zxid: totals.zxid, code, step: edit.effects.len() }))
+        }
+        Err(Abort::Fault(fault)) => Err(fault.into()),
     }
 }
 
@@ -135,7 +138,10 @@ struct Edit<'a> {
 }
 
 impl Edit<'_> {
-    fn run(&mut self, command: Command) -> Checked {
+    fn run<Path: AsRef<str>, Body: AsRef<[u8]>>(
+        &mut self,
+        command: Command<impl AsRef<[Step<Path, Body>]>>,
+    ) -> Checked {
         self.totals.check_takes(&command)?;
         if self.totals.nodes == 0 {
             self.plant_roots();
@@ -147,20 +153,7 @@ impl Edit<'_> {
                 self.connect(connect).map(|()| Session::set_adopter(self.txn, session, &client))
             }
             Command::Write { epoch, credentials, steps, ttl_quota } => {
-                Session::check(self.txn, epoch)?;
-                self.read_ahead(&steps);
-                for step in steps {
-                    self.txn.begin_part(STEP_ALLOWANCE);
-                    let has_ttl = step.has_ttl();
-                    let effect = self.take_step(step, epoch.session, &credentials)?;
-                    if has_ttl
-                        && let (Effect::Created(path, _), Some(quota)) = (&effect, &ttl_quota)
-                    {
-                        self.count_ttl_node(path, quota)?;
-                    }
-                    self.effects.push(effect);
-                }
-                Ok(())
+                self.write(epoch, &credentials, steps.as_ref(), ttl_quota.as_ref())
             }
             Command::Close(epoch) => {
                 Session::check(self.txn, epoch)?;
@@ -186,15 +179,38 @@ impl Edit<'_> {
         }
     }
 
-    /// `data` is the node's, if that is at hand.
+    fn write(
+        &mut self,
+        epoch: ConnectionEpoch,
+        who: &Credentials,
+        steps: &[Step<impl AsRef<str>, impl AsRef<[u8]>>],
+        ttl_quota: Option<&TtlQuota>,
+    ) -> Checked {
+        Session::check(self.txn, epoch)?;
+        self.read_ahead(steps);
+        self.effects.reserve_exact(steps.len());
+        for step in steps {
+            self.txn.begin_part(STEP_ALLOWANCE);
+            let effect = self.take_step(step, epoch.session, who)?;
+            if step.has_ttl()
+                && let (Effect::Created(path, _), Some(quota)) = (&effect, ttl_quota)
+            {
+                self.count_ttl_node(path, quota)?;
+            }
+            self.effects.push(effect);
+        }
+        Ok(())
+    }
+
+    /// `data` is the node's, if that has a row of its own and is at hand.
     fn announce(&mut self, change: Change, path: &str, node: Node, data: Option<Data>) {
         let image = self.image_of(node, data);
         let notice = Notice { zxid: self.zxid, change, path: path.into(), acl: image.acl.clone() };
         self.events.push(Event::Node(notice.into(), (change != Change::Deleted).then_some(image)));
     }
 
-    fn image_of(&mut self, node: Node, data: Option<Data>) -> NodeImage {
-        let (stat, data) = (node.stat(), data.or_else(|| node.data_if_small()));
+    fn image_of(&mut self, mut node: Node, data: Option<Data>) -> NodeImage {
+        let (stat, data) = (node.stat(), data.or_else(|| node.take_data_if_small()));
         let acl = match node.acl {
             Acl::Open => OPEN.clone(),
             listed => self.acls.get(&listed).cloned().unwrap_or_else(|| {

@@ -3,26 +3,29 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use bytes::Bytes;
 use stratum_stack::{Feature, Read};
 
 use super::{Create, Edit, Effect, Event, Step, TtlQuota, roots};
 use crate::model::acl::permission::{ADMIN, CREATE, DELETE, READ, WRITE};
 use crate::model::acl::{Acl, Credentials};
-use crate::model::{Change, Checked, Code, Data, SessionId, path};
+use crate::model::{Change, Checked, Code, SessionId, path};
 use crate::tree::{Ending, Lifetime, Node, children, ephemerals, ttl_counts, watches};
 
 /// ZooKeeper keeps a TTL in 40 bits.
 const TTL_MILLISECONDS_MAX: i64 = (1 << 40) - 1;
 
 impl Edit<'_> {
-    pub(super) fn read_ahead(&self, steps: &[Step]) {
-        let named = || steps.iter().flat_map(Step::rows_read).collect();
+    pub(super) fn read_ahead<Body>(&self, steps: &[Step<impl AsRef<str>, Body>]) {
+        let named = || steps.iter().flat_map(Step::paths_read).map(Node::range_of_row).collect();
         if let Some(ahead) = self.txn.read_ahead(named) {
             // Or a multi that fails at once could have any number of rows read.
             let mut seen = BTreeSet::new();
             let mut can_go = |path| Node::is_at_hand(&ahead, path) && seen.insert(path);
             let losing_a_child = steps.iter().filter_map(|step| match step {
-                Step::Delete { path, .. } if can_go(path) => Some(path::split(path).ok()?.0),
+                Step::Delete { path, .. } if can_go(path.as_ref()) => {
+                    Some(path::split(path.as_ref()).ok()?.0)
+                }
                 _ => None,
             });
             children::read_ahead_for_removals(&ahead, losing_a_child);
@@ -31,31 +34,40 @@ impl Edit<'_> {
 
     pub(super) fn take_step(
         &mut self,
-        step: Step,
+        step: &Step<impl AsRef<str>, impl AsRef<[u8]>>,
         session: SessionId,
         who: &Credentials,
     ) -> Checked<Effect> {
+        let path = step.path();
         match step {
             Step::Create(create) => self.create(create, session, who),
-            Step::Delete { path, version } => self.delete(&path, version, who),
-            Step::SetData { path, data, version } => self.set_data(&path, data, version, who),
-            Step::SetAcl { path, acl, version } => self.set_acl(&path, acl, version, who),
-            Step::Check { path, version } => {
-                path::validate(&path)?;
-                check_version(self.open(&path, who, READ)?.version, version)?;
+            Step::Delete { version, .. } => self.delete(path, *version, who),
+            Step::SetData { data, version, .. } => {
+                self.set_data(path, data.as_ref().map(AsRef::as_ref), *version, who)
+            }
+            Step::SetAcl { acl, version, .. } => self.set_acl(path, acl, *version, who),
+            Step::Check { version, .. } => {
+                path::validate(path)?;
+                check_version(self.open(path, who, READ)?.version, *version)?;
                 Ok(Effect::Done)
             }
         }
     }
 
-    fn create(&mut self, create: Create, session: SessionId, who: &Credentials) -> Checked<Effect> {
+    fn create(
+        &mut self,
+        create: &Create<impl AsRef<str>, impl AsRef<[u8]>>,
+        session: SessionId,
+        who: &Credentials,
+    ) -> Checked<Effect> {
         let (lifetime, is_sequential) = create.mode(session)?;
-        let (parent_path, name) = path::split(&create.path)?;
-        let acl = self.resolve(create.acl, who)?;
+        let stem = create.path.as_ref();
+        let (parent_path, name) = path::split(stem)?;
+        let acl = self.resolve(&create.acl, who)?;
         let mut parent = self.open(parent_path, who, CREATE)?;
-        let suffix =
-            if is_sequential { format!("{:010}", parent.children_made) } else { "".into() };
-        let path = create.path.clone() + &suffix;
+        let path =
+            if is_sequential { format!("{stem}{:010}", parent.children_made) } else { stem.into() };
+        let name = &path[stem.len() - name.len()..];
         path::validate(&path)?;
         if self.load(&path)?.is_some() {
             return Err(Code::NodeExists.into());
@@ -66,8 +78,9 @@ impl Edit<'_> {
         }
 
         let mut node = Node::new(lifetime, acl, (self.zxid, self.time_for(lifetime)));
-        node.set_data(self.txn, &path, create.data.clone());
-        children::add(self.txn, parent_path, &mut parent, &(name.to_owned() + &suffix), &mut node);
+        let data = create.data.as_ref().map(|it| Bytes::copy_from_slice(it.as_ref()));
+        let data_apart = node.set_data(self.txn, &path, data);
+        children::add(self.txn, parent_path, &mut parent, name, &mut node);
         node.save(self.txn, &path);
         self.totals.nodes += 1;
         if let Lifetime::Ephemeral(owner) = lifetime {
@@ -76,7 +89,7 @@ impl Edit<'_> {
         }
         self.renew(&path, &node);
         let stat = node.stat();
-        self.announce(Change::Created, &path, node, Some(create.data));
+        self.announce(Change::Created, &path, node, data_apart.map(Some));
         parent.children_made = parent.children_made.wrapping_add(1);
         self.save_parent(parent_path, parent);
         Ok(Effect::Created(path, stat))
@@ -90,7 +103,7 @@ impl Edit<'_> {
         Ok(())
     }
 
-    fn resolve(&self, acl: Acl, who: &Credentials) -> Checked<Acl> {
+    fn resolve(&self, acl: &Acl, who: &Credentials) -> Checked<Acl> {
         self.txn.spend(2 * acl.work(0))?;
         Ok(acl.resolve(who)?)
     }
@@ -166,7 +179,7 @@ impl Edit<'_> {
     fn set_data(
         &mut self,
         path: &str,
-        data: Data,
+        data: Option<&[u8]>,
         version: i32,
         who: &Credentials,
     ) -> Checked<Effect> {
@@ -177,18 +190,18 @@ impl Edit<'_> {
         self.check_children_are_live(path, &node)?;
         node.version = node.version.wrapping_add(1);
         node.modified = (self.zxid, self.time_for(node.lifetime));
-        node.set_data(self.txn, path, data.clone());
+        let data_apart = node.set_data(self.txn, path, data.map(Bytes::copy_from_slice));
         node.save(self.txn, path);
         self.renew(path, &node);
         let stat = node.stat();
-        self.announce(Change::Data, path, node, Some(data));
+        self.announce(Change::Data, path, node, data_apart.map(Some));
         Ok(Effect::Updated(stat))
     }
 
     fn set_acl(
         &mut self,
         path: &str,
-        acl: Acl,
+        acl: &Acl,
         version: i32,
         who: &Credentials,
     ) -> Checked<Effect> {
@@ -211,17 +224,21 @@ fn check_version(current: i32, expected: i32) -> Result<(), Code> {
     if expected == -1 || expected == current { Ok(()) } else { Err(Code::BadVersion) }
 }
 
-impl Step {
-    /// Those that its path alone decides.
-    fn rows_read(&self) -> impl Iterator<Item = (Vec<u8>, Vec<u8>)> {
-        let (path, opens_parent) = match self {
-            Self::Create(Create { path, .. }) | Self::Delete { path, .. } => (path, true),
-            Self::SetData { path, .. } | Self::SetAcl { path, .. } | Self::Check { path, .. } => {
-                (path, false)
-            }
-        };
-        let parent = path::split(path).ok().filter(|_| opens_parent).map(|(parent, _)| parent);
-        parent.into_iter().chain([path.as_str()]).map(Node::range_of_row)
+impl<Path: AsRef<str>, Body> Step<Path, Body> {
+    fn path(&self) -> &str {
+        let (Self::Create(Create { path, .. })
+        | Self::Delete { path, .. }
+        | Self::SetData { path, .. }
+        | Self::SetAcl { path, .. }
+        | Self::Check { path, .. }) = self;
+        path.as_ref()
+    }
+
+    /// Of the nodes that its path alone decides.
+    pub(super) fn paths_read(&self) -> impl Iterator<Item = &str> {
+        let opens_parent = matches!(self, Self::Create(_) | Self::Delete { .. });
+        let parent = opens_parent.then(|| path::split(self.path()).ok()).flatten();
+        parent.map(|(parent, _)| parent).into_iter().chain([self.path()])
     }
 
     pub(crate) fn has_ttl(&self) -> bool {
@@ -234,7 +251,7 @@ impl Step {
     }
 }
 
-impl Create {
+impl<Path, Body> Create<Path, Body> {
     pub(crate) fn is_ephemeral(&self) -> bool {
         matches!(self.flags, 1 | 3)
     }

@@ -129,8 +129,8 @@ impl Acl {
     }
 
     /// What to store when `who` asks for this ACL: no repeats, and their identities for `auth`.
-    pub fn resolve(self, who: &Credentials) -> Result<Self, Code> {
-        let Self::Listed(asked) = self else { return Ok(self) };
+    pub fn resolve(&self, who: &Credentials) -> Result<Self, Code> {
+        let Self::Listed(asked) = self else { return Ok(Self::Open) };
         let (mut seen, mut grants, mut bytes) = (BTreeSet::new(), Vec::new(), 0);
         for grant in asked.iter().filter(|&grant| seen.insert(grant)) {
             let earlier = grants.len();

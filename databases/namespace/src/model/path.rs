@@ -13,9 +13,12 @@ const BYTES_MAX: usize = 32 << 10;
 
 /// Accepts what ZooKeeper accepts, up to that depth and length.
 pub fn validate(path: &str) -> Result<(), Code> {
-    let is_name = |name: &str| !matches!(name, "" | "." | "..") && !name.contains(is_forbidden);
-    let is_valid =
-        path == ROOT || path.strip_prefix('/').is_some_and(|rest| rest.split('/').all(is_name));
+    let is_name = |name: &[u8]| !matches!(name, b"" | b"." | b"..");
+    let are_names = |rest: &[u8]| rest.split(|&byte| byte == b'/').all(is_name);
+    // Most paths are plain, and that is told without decoding them.
+    let is_plain = path.bytes().fold(true, |is_plain, it| is_plain & matches!(it, b' '..=b'~'));
+    let is_valid = (path == ROOT || path.as_bytes().strip_prefix(b"/").is_some_and(are_names))
+        && (is_plain || !path.contains(is_forbidden));
     if path.len() <= BYTES_MAX && !is_too_deep(path) && is_valid {
         Ok(())
     } else {

@@ -35,6 +35,7 @@ pub use endings::{Ending, Endings, Recalled};
 pub(crate) use node::node_key;
 pub use node::{Lifetime, Node};
 use serde::{Deserialize, Serialize};
+pub(crate) use session::session_key;
 pub use session::{Session, ephemerals};
 pub use staged::Staged;
 use stratum_import::Phase;

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use stratum_stack::{Fault, Read, ReadAhead, Txn, View, WallTime};
 use stratum_types::wire;
 
@@ -157,9 +156,10 @@ impl Node {
     }
 
     pub fn save(&self, txn: &mut Txn, path: &str) {
-        let mut head = SmallVec::<[u8; 128]>::from_elem(0, wire::size(self));
-        wire::encode_at(self, &mut head);
-        txn.put_joined(&node_key(path), &[&head, &self.inline]);
+        txn.put_with(&node_key(path), |row| {
+            wire::encode_into(self, row);
+            row.extend_from_slice(&self.inline);
+        });
     }
 
     pub fn erase(&self, txn: &mut Txn, path: &str) {
@@ -174,6 +174,11 @@ impl Node {
         (!self.has_data_apart()).then(|| self.data_length.map(|_| self.inline.clone()))
     }
 
+    /// The same with no shared copy. Nothing but its ACL may be used afterwards.
+    pub fn take_data_if_small(&mut self) -> Option<Data> {
+        (!self.has_data_apart()).then(|| self.data_length.map(|_| std::mem::take(&mut self.inline)))
+    }
+
     pub fn data(&self, store: &impl Read, path: &str) -> Result<Data, Fault> {
         if let Some(data) = self.data_if_small() {
             return Ok(data);
@@ -181,16 +186,18 @@ impl Node {
         store.get(&data_key(path))?.map(Some).ok_or_else(|| damaged("a node's data is missing"))
     }
 
-    /// The node must be saved afterwards.
-    pub fn set_data(&mut self, txn: &mut Txn, path: &str, data: Data) {
+    /// Gives the data back if it gets a row of its own. The node must be saved afterwards.
+    pub fn set_data(&mut self, txn: &mut Txn, path: &str, data: Data) -> Option<Bytes> {
         let was_apart = self.has_data_apart();
         self.data_length = data.as_ref().map(|data| data.len() as u32);
         self.inline = data.unwrap_or_default();
         if self.inline.len() > INLINE_BYTES_MAX {
-            txn.put(&data_key(path), std::mem::take(&mut self.inline));
+            txn.put(&data_key(path), self.inline.clone());
+            return Some(std::mem::take(&mut self.inline));
         } else if was_apart {
             txn.delete(&data_key(path));
         }
+        None
     }
 
     /// For a node that is saved again and again. Its data gets a row of its own, until it is next set.

@@ -98,7 +98,7 @@ impl Session {
     }
 }
 
-fn session_key(id: SessionId) -> Key {
+pub(crate) fn session_key(id: SessionId) -> Key {
     key(&[b"s", &id.0.to_be_bytes()])
 }
 

@@ -263,7 +263,8 @@ impl Txn {
         if self.meter.has_room_for(work) { Ok(()) } else { self.spend(work) }
     }
 
-    fn put_with(&mut self, key: &[u8], append: impl FnOnce(&mut Vec<u8>)) {
+    /// Puts the value that `append` adds to the vector, and leaves the rest of that as it is.
+    pub fn put_with(&mut self, key: &[u8], append: impl FnOnce(&mut Vec<u8>)) {
         let value_bytes = self.writes.put_with(self.owner, key, append);
         self.meter_last_write(key.len() + value_bytes);
     }

@@ -107,6 +107,11 @@ impl FramedSocket {
         self.charge.account()
     }
 
+    /// For whoever prefetches it.
+    pub fn stream(&self) -> &dyn Connection {
+        &*self.stream
+    }
+
     /// Charges the client for these buffers, and for what else the connection holds.
     pub fn charge(&mut self, other_bytes: usize) {
         let input = self.input.bytes.capacity().max(COPIES * self.backlog_bytes + self.admitted);

@@ -8,6 +8,7 @@ use stratum_stack::{
 use stratum_types::wire;
 
 const USUAL_OUTCOME_BYTES: usize = 16;
+const PREFETCHED_TOGETHER: usize = 16;
 
 pub struct Batching;
 
@@ -51,8 +52,11 @@ impl Layer for Batching {
         // A `Vec<Outcome>`, encoded as they come.
         let mut outcomes = Vec::with_capacity(USUAL_OUTCOME_BYTES * header.lengths.len());
         wire::encode_into(&header.lengths.len(), &mut outcomes);
-        for length in header.lengths {
-            wire::encode_into(&rest.split_to(length)?.apply(txn)?, &mut outcomes);
+        for lengths in header.lengths.chunks(PREFETCHED_TOGETHER) {
+            rest.prefetch_rows(txn, lengths);
+            for &length in lengths {
+                wire::encode_into(&rest.split_to(length)?.apply(txn)?, &mut outcomes);
+            }
         }
         Ok(Ok(outcomes.into()))
     }

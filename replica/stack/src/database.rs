@@ -63,6 +63,10 @@ pub trait Database: Send + Sync + 'static {
     {
     }
 
+    /// Whether to [look ahead](Self::look_ahead) of all small commands, and have the processor load their rows
+    /// together. That pays if it takes far less than a cache miss for each row.
+    const PREFETCHES_ROWS: bool = false;
+
     /// What the platform needs to know of a command before it sends it to the log.
     fn describe(_command: &Self::Command) -> Description {
         Description::default()

@@ -15,6 +15,9 @@ use crate::{
     Applied, Database, Effect, Failure, Fault, Feature, JobRows, Layer, LayerTxn, Skip, Sweep, skip,
 };
 
+/// To decode a longer command twice would cost more than its rows' cache misses.
+const PREFETCHED_BYTES_MAX: usize = 4 << 10;
+
 /// The short form of a layer's or a database's name, which begins its headers and its keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Tag(pub(crate) [u8; 2]);
@@ -175,6 +178,21 @@ impl<'a> Entry<'a> {
         let first = self.bytes.split_off(..length);
         let first = first.ok_or_else(|| unreadable("it is shorter than its header says"))?;
         Ok(Self { bytes: first, ..*self })
+    }
+
+    /// A hint that entries of these `lengths`, a dozen or so, are [split off](Self::split_to) next. It looks
+    /// no further than the first that is long, or whose database does not [prefetch](Database::PREFETCHES_ROWS).
+    pub fn prefetch_rows(&self, txn: &LayerTxn, lengths: &[usize]) {
+        let (mut wanted, mut rest) = (txn.rows_to_prefetch(), self.bytes);
+        let short = lengths.iter().take_while(|&&length| length <= PREFETCHED_BYTES_MAX);
+        for next in short.map_while(|&length| rest.split_off(..length)) {
+            let named = wanted.len();
+            self.levels.look_from(0, next, &mut wanted);
+            if wanted.len() == named {
+                break;
+            }
+        }
+        wanted.prefetch();
     }
 
     /// A command that a layer kept for later, as an entry to apply now. Neither the meter nor a layer's

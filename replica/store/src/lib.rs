@@ -26,6 +26,8 @@ pub use contract::{
 };
 pub use memory::MemoryStore;
 pub use merge::merge;
+
+pub use self::buffered::prefetch::Span;
 use relay::relay;
 #[cfg(feature = "rocksdb")]
 pub use rocks::{RocksEngine, RocksStore};

@@ -175,7 +175,7 @@ impl<B: Backend> Frontend<B> {
         socket: &'a mut FramedSocket,
         hello: Hello,
         address: String,
-        permit: &Permit,
+        permit: &'a Permit,
     ) -> Result<(Connection<'a, B>, Option<Box<Login>>), Hangup> {
         let (timeout, renewed) = (self.timeout_for(&hello), self.host().now());
         let account = &socket.account().clone();
@@ -220,7 +220,8 @@ impl<B: Backend> Frontend<B> {
         let credentials = credentials_of(&address);
         let client = Client { epoch, address, timeout, renewed };
         let attached = self.backend.attach(&self.hub, client, account)?;
-        let connection = Connection::new(self, socket, attached, epoch, timeout, credentials);
+        let ends = (socket, permit.account().client_name());
+        let connection = Connection::new(self, ends, attached, epoch, timeout, credentials);
         let confirming = self.backend.confirm_attached(epoch, account);
         self.host().timeout(patience(timeout), confirming).await.unwrap_or(Err(Hangup::CutOff))?;
         Ok((connection, login.map(Box::new)))

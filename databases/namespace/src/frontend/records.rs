@@ -141,6 +141,12 @@ impl<'a> Call<'a> {
         out.extend_from_slice(frame);
     }
 
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut out = Vec::with_capacity(size_of::<Self>() + self.caller.len() + self.frame.len());
+        self.encode(&mut out);
+        out
+    }
+
     pub fn decode(body: &'a [u8]) -> Result<Self, Garbled> {
         let mut input = Input(body);
         let (is_queued, renews, writes_before, room): (_, _, i64, i32) = input.read()?;

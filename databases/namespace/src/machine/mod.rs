@@ -44,6 +44,7 @@ impl Database for Namespace {
     const SHARDING: Sharding<Command> = Sharding::none_with_data_under(crate::tree::DATA_PREFIXES);
     const NEEDS: &'static [&'static str] =
         &[Time::NAME, Jobs::NAME, Liveness::NAME, Sessions::NAME];
+    const PREFETCHES_ROWS: bool = true;
 
     type Command = Command;
     type Reply = Reply;
@@ -51,11 +52,17 @@ impl Database for Namespace {
     type Event = Event;
 
     fn look_ahead(mut command: Upcoming<Self>) {
-        let Some(Borrowed::Write { epoch, steps, .. }) = command.decode() else { return };
-        command.will_get(&session_key(epoch.session));
-        for path in steps.as_ref().iter().flat_map(Step::paths_read) {
-            command.will_get(&node_key(path));
-        }
+        let session = match command.decode() {
+            Some(Borrowed::Write { epoch, steps, .. }) => {
+                for path in steps.as_ref().iter().flat_map(Step::paths_read) {
+                    command.will_get(&node_key(path));
+                }
+                epoch.session
+            }
+            Some(Borrowed::Connect(Connect { resume: Some(session), .. })) => session,
+            _ => return,
+        };
+        command.will_get(&session_key(session));
     }
 
     /// A client needs a session in order to read or delete.

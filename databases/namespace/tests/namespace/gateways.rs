@@ -484,6 +484,27 @@ fn calls_that_follow_a_write_under_way_see_it_once_and_keep_their_order() {
     });
 }
 
+#[test]
+fn a_few_reads_around_a_write_need_no_delegate_and_only_the_later_ones_see_it() {
+    for (reads, adopted) in [(3, 0), (4, 1)] {
+        simulate(async |cluster, mut client, mut writer| {
+            cluster.shard.log.delay_appends(NodeId(2));
+            client.send([get("/"), set("/", "")]).await;
+            client.send((0..reads).map(|_| get_and_watch("/"))).await;
+            assert_eq!(client.reply().await.unwrap().unwrap().version(), 0);
+            cluster.sim.sleep(MOMENT).await;
+            cluster.shard.log.land_appends(NodeId(2));
+            for _ in 0..=reads {
+                assert_eq!(client.reply().await.unwrap().unwrap().version(), 1);
+            }
+            assert_eq!(cluster.sim.marked("namespace.lone_write_adopted"), adopted);
+            cluster.assert_ran("namespace.read_behind_lone_write");
+            writer.ok(set("/", "")).await;
+            assert_eq!(client.take_events().await, [event(Change::Data, "/")]);
+        });
+    }
+}
+
 /// Writes and reads for so many seconds, on one connection. Returns the longest wait in the last.
 async fn keep_calling(cluster: &Cluster, client: &mut Client, seconds: u64) -> Duration {
     let (mut version, mut longest) = (client.ok(get("/")).await.version(), Duration::ZERO);

@@ -19,6 +19,14 @@ const RESTARTS_MAX: u32 = 6;
 const DRIFT_DIVISOR: u32 = 50;
 const EXPIRIES_PER_TICK_MAX: usize = 256;
 const CHECKS_PER_TICK_MAX: usize = 4096;
+/// About 0.1 ms of work. Control tasks yield after so many, since the log and its barriers wait for them.
+pub(super) const WATCHES_PER_SLICE: usize = 256;
+pub(super) fn watches_per_slice() -> usize {
+    static N: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+        std::env::var("SW_SLICE").map_or(WATCHES_PER_SLICE, |it| it.parse().unwrap())
+    });
+    *N
+}
 
 /// Every replica has the watches, but only the expiry leader renews them and moves the clock.
 #[derive(Default)]
@@ -42,6 +50,13 @@ struct Watched {
     client: Option<u32>,
     /// Its last renewal at this replica's own frontends, which a new expiry leader must hear of.
     own_renewal: Option<Renewal>,
+}
+
+impl Watched {
+    /// It is overdue from then on.
+    fn end(&self) -> Reading {
+        self.deadline + TICK_MAX + self.timeout / DRIFT_DIVISOR
+    }
 }
 
 /// The latest renewal that any replica has reported.
@@ -201,6 +216,29 @@ impl Deadlines {
         }
     }
 
+    /// Spares [`overdue`](Self::overdue) a slice of the watches whose time has come, if there are so many and
+    /// all have been renewed. Says whether it has.
+    pub fn put_off_slice(&mut self, now: Instant) -> bool {
+        let reading = self.clock.read(now);
+        let due = self.checks.iter().take(watches_per_slice()).take_while(|(at, _)| *at <= reading);
+        let ends = due.map(|&(_, key)| (self.watched[&key].end(), key));
+        let renewed = Vec::from_iter(ends.take_while(|&(end, _)| end > reading));
+        let is_whole = renewed.len() == watches_per_slice();
+        if is_whole {
+            self.put_off(renewed);
+        }
+        is_whole
+    }
+
+    fn put_off(&mut self, checks: Vec<(Reading, Key)>) {
+        for (end, key) in checks {
+            self.watched.entry(key).and_modify(|watched| {
+                self.checks.remove(&(replace(&mut watched.check_at, end), key));
+                self.checks.insert((end, key));
+            });
+        }
+    }
+
     /// Ticks the clock, looks at the watches whose time has come, and puts off the renewed.
     pub fn overdue(&mut self, now: Instant) -> Vec<Key> {
         let reading = self.clock.tick(now);
@@ -208,19 +246,13 @@ impl Deadlines {
         let (mut overdue, mut put_off) = (Vec::new(), Vec::new());
         let due = self.checks.iter().take(CHECKS_PER_TICK_MAX).take_while(|(at, _)| *at <= reading);
         for &(_, key) in due {
-            let Watched { deadline, timeout, .. } = self.watched[&key];
-            match deadline + TICK_MAX + timeout / DRIFT_DIVISOR {
+            match self.watched[&key].end() {
                 end if end > reading => put_off.push((end, key)),
                 _ if overdue.len() == EXPIRIES_PER_TICK_MAX => break,
                 _ => overdue.push(key),
             }
         }
-        for (end, key) in put_off {
-            self.watched.entry(key).and_modify(|watched| {
-                self.checks.remove(&(replace(&mut watched.check_at, end), key));
-                self.checks.insert((end, key));
-            });
-        }
+        self.put_off(put_off);
         overdue
     }
 }

@@ -4,19 +4,20 @@
 //! confirms a renewal only after a barrier has shown that no successor has begun to count.
 
 use std::mem::take;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
-use stratum_host::Instant;
+use stratum_host::{Instant, yield_now};
 use stratum_net::Handler;
 use stratum_stack::Position;
 use stratum_types::{NodeId, wire};
 use tokio::sync::Notify;
 
 use super::clock::{Clock, Delay, OUTAGE};
+use super::deadlines::watches_per_slice;
 use super::report::{Attributed, Receipt};
 use super::{Header, Key, Liveness, State, Term};
 
@@ -128,10 +129,36 @@ impl Liveness {
     }
 
     fn take_reports(self: &Arc<Self>) -> Handler {
-        let this = self.clone();
-        self.context.peers().serve(move |_, report, responder| {
-            this.hear(report, Box::new(|receipt| responder.reply(receipt)));
+        let (this, serving) = (self.clone(), Arc::new(()));
+        self.context.peers().serve(move |_, report: Attributed, responder| {
+            let reply = Box::new(|receipt: &Receipt| responder.reply(receipt));
+            if report.report.renewed.len() <= watches_per_slice() || !report.report.asked.is_empty()
+            {
+                return this.hear(report, reply);
+            }
+            let hearing = this.clone().hear_in_slices(report, reply, Arc::downgrade(&serving));
+            this.context.host().spawn(hearing).detach();
         })
+    }
+
+    /// As if its renewals had come in several reports, of which only the last wants a receipt.
+    async fn hear_in_slices(
+        self: Arc<Self>,
+        mut rest: Attributed,
+        reply: Reply,
+        serving: Weak<()>,
+    ) {
+        self.context.host().mark("liveness.heard_in_slices");
+        while serving.strong_count() > 0 {
+            let first = rest.report.renewed.len().saturating_sub(watches_per_slice());
+            if first == 0 {
+                return self.hear(rest, reply);
+            }
+            let clients = rest.clients.split_off(first.min(rest.clients.len()));
+            let (renewed, now) = (rest.report.renewed.split_off(first), self.context.host().now());
+            self.state.lock().count_renewals(renewed, clients, Some(rest.from), now);
+            yield_now().await;
+        }
     }
 
     fn hear(&self, report: Attributed, reply: Reply) {
@@ -140,12 +167,7 @@ impl Liveness {
         state.reporters.hear(from, incarnation, now);
         // A client that waits for the receipt is told nothing that could be lost.
         let unconfirmed_at = report.asked.is_empty().then_some(from);
-        let mut clients = clients.into_iter();
-        for (key, age) in report.renewed {
-            state.deadlines.renew(key, age, now);
-            let client = clients.next().flatten();
-            state.deadlines.note_reporter((key, age), unconfirmed_at, client, now);
-        }
+        state.count_renewals(report.renewed, clients, unconfirmed_at, now);
         if report.has_backlog {
             state.deadlines.clock.note_backlog(now);
         }
@@ -208,6 +230,9 @@ impl Liveness {
                 }
                 _ = host.timeout(pause, self.pending_reports.urgent.notified()) => {}
             }
+            while self.state.lock().deadlines.put_off_slice(host.now()) {
+                yield_now().await;
+            }
         }
     }
 
@@ -258,6 +283,20 @@ impl Liveness {
 }
 
 impl State {
+    fn count_renewals(
+        &mut self,
+        renewed: Vec<(Key, Duration)>,
+        clients: Vec<Option<u32>>,
+        unconfirmed_at: Option<NodeId>,
+        now: Instant,
+    ) {
+        let mut clients = clients.into_iter();
+        for (key, age) in renewed {
+            self.deadlines.renew(key, age, now);
+            self.deadlines.note_reporter((key, age), unconfirmed_at, clients.next().flatten(), now);
+        }
+    }
+
     fn receipt(&self, barrier: Position, asked: Vec<Key>, now: Instant) -> Receipt {
         let position = if asked.is_empty() { barrier } else { barrier.max(self.changed_until) };
         let left = asked.into_iter().map(|key| self.deadlines.time_left(key, now));

@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use stratum_host::{FutureSet, Instant};
+use stratum_host::{FutureSet, Instant, yield_now};
 use stratum_net::{Message, Request};
 use stratum_stack::{Database, Failure, FailureKind, Position, Status, Tag};
 use stratum_types::{Incarnation, NodeId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::clock::{BACKLOGS_MAX, OUTAGE, TICK_MAX};
+use super::deadlines::watches_per_slice;
 use super::{Client, Key, Liveness};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -183,7 +184,7 @@ impl Liveness {
         let (host, mut deliveries) = (self.context.host(), FutureSet::default());
         loop {
             let sent = host.now();
-            let Some((report, term)) = self.next_report(sent) else { return };
+            let Some((report, term)) = self.next_report(sent).await else { return };
             let liveness = self.clone();
             deliveries.push(async move {
                 if liveness.deliver(&report).await.is_some() {
@@ -201,21 +202,30 @@ impl Liveness {
     }
 
     /// There is none while nothing is watched and nothing waits. It comes with the term that it is for.
-    fn next_report(&self, now: Instant) -> Option<(Attributed, u64)> {
+    async fn next_report(&self, now: Instant) -> Option<(Attributed, u64)> {
         let is_idle = self.state.lock().deadlines.is_empty();
-        let mut renewals = self.renewals.lock();
-        let has_backlog = take(&mut renewals.has_backlog);
-        let backlogs = take(&mut renewals.backlogs);
-        if is_idle && renewals.unconfirmed.is_empty() {
-            renewals.confirmed = None;
-            return None;
+        let (mut own, term_told, has_backlog, backlogs) = {
+            let renewals = &mut *self.renewals.lock();
+            let has_backlog = take(&mut renewals.has_backlog);
+            let backlogs = take(&mut renewals.backlogs);
+            if is_idle && renewals.unconfirmed.is_empty() {
+                renewals.confirmed = None;
+                return None;
+            }
+            renewals.confirmed.get_or_insert(now);
+            let own = Vec::from_iter(renewals.unconfirmed.iter().map(|(&key, &it)| (key, it)));
+            (own, renewals.term_told, has_backlog, backlogs)
+        };
+        // In the order of the watches, each is found next to the last.
+        own.sort_unstable_by_key(|&(key, _)| key);
+        for (number, slice) in own.chunks(watches_per_slice()).enumerate() {
+            if number > 0 {
+                yield_now().await;
+            }
+            let deadlines = &mut self.state.lock().deadlines;
+            slice.iter().for_each(|&(key, renewal)| deadlines.note_own_renewal(key, renewal));
         }
-        renewals.confirmed.get_or_insert(now);
-        let mut own = Vec::from_iter(renewals.unconfirmed.iter().map(|(&key, &it)| (key, it)));
-        let term_told = renewals.term_told;
-        drop(renewals);
-        let mut state = self.state.lock();
-        own.iter().for_each(|&(key, renewal)| state.deadlines.note_own_renewal(key, renewal));
+        let state = self.state.lock();
         let term = state.term.number;
         // A new leader must know whose pings would be lost with this replica, before the next comes.
         if term != term_told {

@@ -253,3 +253,22 @@ fn a_confirmed_renewal_is_honoured_under_random_faults() {
         assert!(known > 0 && sim.marked("liveness.gap") > gaps);
     });
 }
+
+#[test]
+fn a_long_report_is_heard_in_slices_and_keeps_just_its_watches_alive() {
+    with_client(async |sim, shard| {
+        let (ids, is_silent) = (100..1100, |id: &u64| id.is_multiple_of(400));
+        join_all(ids.clone().map(|id| send(&shard, 2, Start { id, timeout: TIMEOUT }))).await;
+        for _ in 0..12 {
+            let heard = ids.clone().filter(|id| !is_silent(id));
+            heard.for_each(|id| frontend(&shard, 3).keep_alive::<Bells>(id));
+            sim.sleep(SECOND).await;
+            assert!(unconfirmed_for(&shard, 3) < SECOND / 2);
+        }
+        let expired = || ids.clone().filter(|&id| !rings(&shard, 1, id).is_empty());
+        assert_eq!(Vec::from_iter(expired()), [400, 800]);
+        assert!(sim.marked("liveness.heard_in_slices") > 0);
+        sim.sleep(AMPLY).await;
+        assert!(expired().eq(ids.clone()));
+    });
+}

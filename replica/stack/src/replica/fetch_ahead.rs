@@ -152,7 +152,12 @@ impl Levels {
     }
 
     /// It gives up at what it cannot read, such as what a layer has rewritten.
-    fn look_from(&self, lowest: usize, bytes: &[u8], wanted: &mut WantedRows) -> Option<()> {
+    pub(crate) fn look_from(
+        &self,
+        lowest: usize,
+        bytes: &[u8],
+        wanted: &mut WantedRows,
+    ) -> Option<()> {
         let (&tag, own) = bytes.split_first_chunk().filter(|_| !wanted.is_full())?;
         let index = (lowest..self.len()).find(|&index| self[index].tag == Tag(tag))?;
         if let Some((_, rows)) = self.hooks.job_rows.iter().find(|(level, _)| *level == index) {

@@ -198,7 +198,9 @@ impl<D: Database> Machine for Served<D> {
     }
 
     fn look_ahead<'a>(&self, command: &'a [u8], wanted: &mut WantedRows) -> Option<&'a [u8]> {
-        D::look_ahead(Upcoming::new(command, wanted));
+        if D::PREFETCHES_ROWS || !wanted.is_for_prefetch {
+            D::look_ahead(Upcoming::new(command, wanted));
+        }
         None
     }
 

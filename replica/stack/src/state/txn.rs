@@ -20,7 +20,7 @@ pub use self::time::Dating;
 use self::time::EntryTime;
 use self::writes::Writes;
 use super::read::{StoreKey, open_range, store_key, store_range, untag};
-use super::{Meter, PLAYER, RangeCache, work};
+use super::{Meter, PLAYER, RangeCache, WantedRows, work};
 use crate::{
     Abort, Failure, FailureKind, Fault, Feature, Format, Holds, JobRows, Ownership, Place, Read,
     Tag, View, Work,
@@ -335,6 +335,10 @@ impl Txn {
     pub(crate) fn copy_onto(&self, base: View) -> Self {
         let Self { position, now, is_disk_full, owner, .. } = *self;
         Self { position, now, time: self.time.clone(), is_disk_full, owner, ..Self::new(base) }
+    }
+
+    pub(crate) fn rows_to_prefetch(&self) -> WantedRows {
+        WantedRows::for_prefetch(self.base.clone())
     }
 
     pub(crate) fn holds(&self) -> Option<&Holds> {

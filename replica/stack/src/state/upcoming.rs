@@ -28,6 +28,8 @@ pub(crate) struct WantedRows {
     view: View,
     keys: Vec<StoreKey>,
     key_bytes: usize,
+    /// They are for the processor's cache, and not for the store's.
+    pub is_for_prefetch: bool,
 }
 
 impl<'a, D: Database> Upcoming<'a, D> {
@@ -57,7 +59,18 @@ impl<'a, D: Database> Upcoming<'a, D> {
 
 impl WantedRows {
     pub fn of(view: View) -> Self {
-        Self { view, keys: Vec::new(), key_bytes: 0 }
+        Self { view, keys: Vec::new(), key_bytes: 0, is_for_prefetch: false }
+    }
+
+    pub fn for_prefetch(view: View) -> Self {
+        Self { is_for_prefetch: true, ..Self::of(view) }
+    }
+
+    pub fn prefetch(&self) {
+        for some in self.keys.chunks(PREFETCHED_TOGETHER) {
+            let keys = SmallVec::<[_; PREFETCHED_TOGETHER]>::from_iter(some.iter().map(|it| &**it));
+            self.view.snapshot.prefetch(&keys);
+        }
     }
 
     /// It does nothing once this is full.

@@ -10,7 +10,7 @@ const SPAN_BYTES_MAX: usize = 1 << 10;
 
 /// Where something is, or lately was.
 #[derive(Clone, Copy)]
-pub(super) struct Span {
+pub struct Span {
     start: usize,
     bytes: usize,
 }
@@ -19,6 +19,11 @@ impl Span {
     pub fn of<T: ?Sized>(value: &T) -> Self {
         let start = std::ptr::from_ref(value).addr();
         Self { start, bytes: size_of_val(value).min(SPAN_BYTES_MAX) }
+    }
+
+    /// Room for a `T`, which need not hold one.
+    pub fn at<T>(room: *const T) -> Self {
+        Self { start: room.addr(), bytes: size_of::<T>().min(SPAN_BYTES_MAX) }
     }
 
     pub fn prefetch(self) {

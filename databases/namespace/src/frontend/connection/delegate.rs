@@ -51,7 +51,7 @@ impl<'a> Connection<'a> {
     pub async fn serve_delegated(
         frontend: &'a Frontend,
         traffic: &'a Traffic,
-        socket: &'a mut FramedSocket,
+        (socket, client): (&'a mut FramedSocket, &'a str),
         Delegation { channel, mailbox, adopted, epoch, credentials, writes_before }: Delegation,
     ) -> Result<(), Hangup> {
         let (zxid, listings) = frontend.hub.with_clients(|it| it.listings.clone());
@@ -60,7 +60,8 @@ impl<'a> Connection<'a> {
         calls.writes.go_on_from(writes_before, adopted);
         let attached = (mailbox, calls);
         // Only the gateway can tell that a client is too slow.
-        let mut this = Self::new(frontend, socket, attached, epoch, Duration::MAX, credentials);
+        let mut this =
+            Self::new(frontend, (socket, client), attached, epoch, Duration::MAX, credentials);
         this.traffic = traffic;
         loop {
             let Err(why) = this.run(&Permit::UNLIMITED).await;

@@ -37,6 +37,7 @@ impl<B: Serve> Connection<'_, B> {
         mut step: impl FnMut(&mut Self, &mut Context) -> Result<Option<T>, Hangup>,
     ) -> impl Future<Output = Result<T, Hangup>> {
         poll_fn(move |context| {
+            B::prefetch(self);
             self.mailbox.listen(context);
             loop {
                 if let Some(result) = step(self, context)? {

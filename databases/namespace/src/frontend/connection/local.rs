@@ -86,7 +86,7 @@ impl Serve for Local {
 
     fn renew(this: &mut Connection) {
         if !this.is_delegate() {
-            let client = this.socket.account().client_name();
+            let client = this.client;
             this.frontend.backend.keep_alive(this.epoch.session, client);
         }
     }

@@ -61,7 +61,7 @@ impl<B: Serve> Connection<'_, B> {
 
     fn own_meter(&self) -> Option<Meter<'_>> {
         let user = self.credentials.sasl.as_deref();
-        let client = user.unwrap_or_else(|| self.socket.account().client_name());
+        let client = user.unwrap_or(self.client);
         self.mailbox.channel.is_none().then(|| self.frontend.served.meter_for(client))
     }
 }

@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use stratum_access::Permit;
 use stratum_frontend::{Frame, FramedSocket};
-use stratum_host::Instant;
+use stratum_host::{Drain, Instant};
 use stratum_types::Principal;
 
 use self::congestion::Congestion;
@@ -78,6 +78,9 @@ pub(super) trait Serve: Sized + Send + Sync + 'static {
     /// Puts the replies that have come in the socket's output.
     fn send_replies(this: &mut Connection<Self>) -> Result<(), Hangup>;
 
+    /// Its task has been woken, and most likely finds nothing of the connection in the processor's cache.
+    fn prefetch(_: &Connection<Self>) {}
+
     fn send_calls(_: &mut Connection<Self>) {}
 
     /// For so long after a renewal it may leave others out. The session's timeout in the log is that
@@ -113,6 +116,10 @@ pub(super) struct Connection<'a, B: Serve = Local> {
     traffic: &'a Traffic,
     calls: B::Calls,
     socket: &'a mut FramedSocket,
+    /// The name on the socket's account. To find it there would miss the cache.
+    client: &'a str,
+    /// The permit's, for the same reason.
+    drain: Drain,
     mailbox: Mailbox,
     epoch: ConnectionEpoch,
     /// The session's.
@@ -152,7 +159,7 @@ impl<'a, B: Serve> Connection<'a, B> {
     /// For a client that the hub has attached. Dropping this detaches it.
     pub fn new(
         frontend: &'a Frontend<B>,
-        socket: &'a mut FramedSocket,
+        (socket, client): (&'a mut FramedSocket, &'a str),
         (mailbox, calls): (Mailbox, B::Calls),
         epoch: ConnectionEpoch,
         timeout: Duration,
@@ -163,6 +170,8 @@ impl<'a, B: Serve> Connection<'a, B> {
             traffic: &frontend.traffic,
             calls,
             socket,
+            client,
+            drain: Drain::NEVER,
             mailbox,
             epoch,
             timeout,
@@ -185,6 +194,7 @@ impl<'a, B: Serve> Connection<'a, B> {
     }
 
     pub async fn run(&mut self, permit: &Permit) -> Result<Infallible, Hangup> {
+        self.drain = permit.drain().clone();
         // This tells the expiry leader where the client is.
         B::renew(self);
         self.take_requests()?;

@@ -113,7 +113,7 @@ impl Connection<'_> {
 
     async fn record(&mut self, mut paths: Vec<String>, quiet_since: Option<Zxid>) -> Recorded {
         paths.retain(|it| path::validate(it).is_ok());
-        let client = self.socket.account().client_name().into();
+        let client = self.client.into();
         self.commit(Command::Watch { epoch: self.epoch, client, paths, quiet_since }).await
     }
 

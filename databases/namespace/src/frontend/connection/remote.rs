@@ -13,6 +13,7 @@ use stratum_access::{Permit, Right};
 use stratum_frontend::{COPIES, Frame};
 use stratum_host::Instant;
 use stratum_serving::stream::{Lane, StreamNumber, put_record};
+use stratum_store::Span;
 
 use super::watching::bytes_of;
 use super::{Connection, Deferred, ITEM_BYTES, Serve};
@@ -133,7 +134,7 @@ impl Serve for Remote {
         permit: &Permit,
     ) -> Result<Option<Box<Deferred>>, Hangup> {
         this.tell_news()?;
-        while !permit.drain().is_asked()
+        while !this.drain.is_asked()
             && this.has_room_for_call()
             && let Some((kind, frame_bytes)) = this.peek()?
         {
@@ -145,7 +146,7 @@ impl Serve for Remote {
                 break;
             }
         }
-        let is_drained = permit.drain().is_asked() && this.answered == this.begun;
+        let is_drained = this.drain.is_asked() && this.answered == this.begun;
         if is_drained { Err(Hangup::Finished) } else { Ok(None) }
     }
 
@@ -158,6 +159,23 @@ impl Serve for Remote {
         this.serve_without_replica(xid, request, permit).await?;
         this.calls.caller = None;
         Ok(())
+    }
+
+    fn prefetch(this: &Connection<Self>) {
+        if crate::frontend::sw("NOPF") {
+            return;
+        }
+        let calls = &this.calls;
+        [Span::of(this), Span::of(this.socket)].into_iter().for_each(Span::prefetch);
+        let (in_flight, caller) = (calls.in_flight.as_slices().0, calls.caller.as_deref());
+        let elsewhere = [
+            Span::of(&*this.mailbox.notices),
+            Span::of(&*calls.inbox),
+            Span::of(this.socket.stream()),
+            Span::of(caller.unwrap_or_default()),
+            Span::at(in_flight.as_ptr()),
+        ];
+        elsewhere.into_iter().for_each(Span::prefetch);
     }
 
     fn is_settled(this: &Connection<Self>) -> bool {
@@ -221,7 +239,7 @@ impl Serve for Remote {
         let RemoteCalls { stream, channel, .. } = *calls;
         backend.close_channel(channel);
         let is_close_sent = this.is_closing && calls.sent_until == this.begun;
-        let lane = Lane::new(account.client_name(), channel);
+        let lane = Lane::new(this.client, channel);
         backend.uplink.post(|outbox| {
             if !is_close_sent {
                 outbox.withdraw(stream, channel);
@@ -262,8 +280,7 @@ impl Connection<'_, Remote> {
         let frame = self.take_request();
         if self.calls.caller.is_none() {
             self.adopt_subject(permit);
-            let (client, has_certificate) =
-                (self.socket.account().client_name(), permit.has_certificate());
+            let (client, has_certificate) = (self.client, permit.has_certificate());
             self.calls.caller =
                 Some(Caller::encode(self.epoch, client, has_certificate, &self.credentials));
         }
@@ -317,7 +334,7 @@ impl Connection<'_, Remote> {
         if !(has_calls || calls.owes_renewal || wants_pong || credit > 0) {
             return;
         }
-        let (session, client) = (self.epoch.session, self.socket.account().client_name());
+        let (session, client) = (self.epoch.session, self.client);
         let RemoteCalls { stream, channel, next_pong, .. } = *calls;
         let renewal =
             |pong| move |batch: &mut Vec<u8>| Renewal { session, client, pong }.put(batch, channel);

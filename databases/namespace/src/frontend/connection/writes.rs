@@ -225,7 +225,7 @@ impl Connection<'_> {
             }
             let nodes_max = self.frontend.settings.ttl_nodes_max;
             let ttl_quota = steps.iter().any(Step::has_ttl).then(|| TtlQuota {
-                client: self.socket.account().client_name().into(),
+                client: self.client.into(),
                 client_nodes_max: nodes_max.div_ceil(CLIENTS_TO_FILL_QUOTA),
                 nodes_max,
             });
@@ -298,9 +298,7 @@ impl Connection<'_> {
         let (writes, frontend) = (&mut self.calls.writes, self.frontend);
         if writes.has_close_behind && writes.in_flight.front().and_then(Write::deferral).is_some() {
             while writes.next_renewal.as_mut().is_none_or(|it| it.poll_unpin(context).is_ready()) {
-                frontend
-                    .backend
-                    .keep_alive(self.epoch.session, self.socket.account().client_name());
+                frontend.backend.keep_alive(self.epoch.session, self.client);
                 let interval = frontend.settings.session_timeout_min / RENEWALS_PER_TIMEOUT;
                 writes.next_renewal = Some(frontend.host().sleep(interval));
             }

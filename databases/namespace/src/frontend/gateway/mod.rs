@@ -13,11 +13,13 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use smallvec::SmallVec;
 use stratum_access::Account;
 use stratum_serving::hub::Walk;
 use stratum_serving::stream::{Broken, Downstream, Lane, Record, Uplink, records};
 use stratum_serving::{PATIENCE, Served};
 use stratum_stack::{Answer, Format};
+use stratum_store::Span;
 use stratum_types::{LogId, NodeId, wire};
 use tokio::sync::oneshot;
 
@@ -38,6 +40,8 @@ use crate::model::{ConnectionEpoch, SessionId};
 
 /// In each tick.
 const UNWATCHED_MAX: usize = 8192;
+/// Of each batch.
+const PREFETCHED_MAX: usize = 256;
 
 pub(super) struct Remote {
     pub uplink: Uplink<Namespace>,
@@ -58,6 +62,16 @@ struct Channels {
     walk: Option<Walk>,
     /// Those that have yet to come, oldest first.
     late_restrictions: VecDeque<(NoticeName, Arc<Unread>)>,
+}
+
+impl Channels {
+    /// Each pass takes no lock, so its cache misses overlap.
+    fn prefetch_inboxes(&self, batch: &[u8]) {
+        let addressed = records(batch).filter_map(|it| self.inboxes.get(&it.channel));
+        let inboxes = SmallVec::<[_; PREFETCHED_MAX]>::from_iter(addressed.take(PREFETCHED_MAX));
+        inboxes.iter().for_each(|&it| Span::of(&**it).prefetch());
+        inboxes.iter().for_each(|it| Span::of(&*it.notices).prefetch());
+    }
 }
 
 impl Remote {
@@ -257,6 +271,9 @@ impl Downstream for Frontend<Remote> {
     /// No connection sees its output before the hub has all the notices that may precede it.
     fn take(&self, batch: &[u8]) -> Result<(), Broken> {
         let channels = &mut *self.backend.channels.lock();
+        if !super::sw("NOPF") {
+            channels.prefetch_inboxes(batch);
+        }
         self.tell_hub(batch, channels)?;
         for Record { kind, channel, body } in records(batch).filter(|it| it.kind <= down::ANSWER) {
             match (kind, channels.inboxes.get(&channel)) {

@@ -108,7 +108,7 @@ impl Responder for Stream {
                     is_queued |= call.is_queued;
                     if !call.is_queued
                         && !self.pass_to_delegate(channel, &call)?
-                        && !self.try_lone_write(channel, body)?
+                        && !self.try_lone_write(channel, &call)?
                     {
                         self.delegate(channel, &call)?;
                     }
@@ -195,21 +195,21 @@ impl Stream {
     fn delegate(&self, number: u64, call: &Call) -> Result<(), Broken> {
         let caller = Caller::decode(call.caller)?;
         let account = self.all.payers.open_account(caller.client, caller.has_certificate);
-        self.start_delegate(number, call, account, None).map(drop)
+        self.start_delegate(number, (call, &[]), account, None).map(drop)
     }
 
-    /// The call is a write that has been proposed, if somebody `waits` for it.
+    /// The call is a write that has been proposed, if somebody `waits` for it. Some frames may be `behind` it.
     fn start_delegate(
         &self,
         number: u64,
-        call: &Call,
+        (call, behind): (&Call, &[&[u8]]),
         account: Account,
         waits: Option<Waiter>,
     ) -> Result<Mailbox, Broken> {
         let caller = Caller::decode(call.caller)?;
         let lane = Lane::new(caller.client, number);
         let channel = Arc::new(Channel::new(lane, self.outbox.clone(), call.caller, &account));
-        channel.push(call.frame);
+        [call.frame].iter().chain(behind).for_each(|frame| channel.push(frame));
         let mailbox = Mailbox::of_delegate(channel.clone());
         let delegation = Delegation {
             channel: channel.clone(),
@@ -223,8 +223,9 @@ impl Stream {
         let serving = async move {
             let channel = delegation.channel.clone();
             let mut socket = FramedSocket::new(Box::new(ChannelSocket(channel.clone())), &same);
+            let ends = (&mut socket, same.client_name());
             let serving =
-                Connection::serve_delegated(&all.frontend, &all.uncounted, &mut socket, delegation);
+                Connection::serve_delegated(&all.frontend, &all.uncounted, ends, delegation);
             tokio::select! {
                 biased;
                 ended = serving => ended.unwrap_or_else(|why| channel.hang_up(why)),

@@ -184,6 +184,19 @@ impl Stream {
         Ok(())
     }
 
+    /// For encoded calls that have left the queue, and have waited for their channel's write since.
+    pub(super) fn serve_now(&mut self, channel: u64, calls: &[Vec<u8>]) -> Result<(), Broken> {
+        if calls.is_empty() {
+            return Ok(());
+        }
+        let mut reading = self.begin_reading()?;
+        for call in calls {
+            self.serve_call(&mut reading, channel, &Call::decode(call)?)?;
+        }
+        self.frontend.backend.handle.count_reads(reading.lookups);
+        Ok(())
+    }
+
     /// Any other record of a queued batch has been served as it came, or is served now.
     fn call_to_serve<'a>(&mut self, record: Record<'a>) -> Result<Option<Call<'a>>, Broken> {
         if record.kind == up::LEAVE {
@@ -206,7 +219,7 @@ impl Stream {
         channel: u64,
         call: &Call,
     ) -> Result<usize, Broken> {
-        if self.pass_to_delegate(channel, call)? {
+        if self.try_read_behind_write(channel, call)? || self.pass_to_delegate(channel, call)? {
             return Ok(DELEGATED_BYTES);
         }
         // A delegate that has just retired may have shown its client a later state.
@@ -219,6 +232,9 @@ impl Stream {
                 reading.lookups += 1;
                 self.queue.reply_bytes += bytes;
                 Ok(bytes)
+            }
+            None if !crate::frontend::sw("NOBEHIND") && self.try_lone_write(channel, call)? => {
+                Ok(DELEGATED_BYTES)
             }
             None => self.delegate(channel, call).map(|()| DELEGATED_BYTES),
         }

@@ -443,6 +443,28 @@ fn a_busy_gateway_shares_the_leaders_replica_if_that_is_near_and_comes_back_when
 }
 
 #[test]
+fn a_gateway_whose_calls_pile_up_goes_back_to_its_own_replica_and_stays_for_a_while() {
+    simulate_only(Route::ByOwnGateway, async |cluster| {
+        let mut client = cluster.client(2).await;
+        client.ok(get_and_watch("/zookeeper")).await;
+        let mut is_shared_after = async |bursts: u32, calls: usize| {
+            for _ in 0..bursts {
+                client.send(vec![exists("/"); calls]).await;
+                for _ in 0..calls {
+                    client.reply().await.unwrap().unwrap();
+                }
+                cluster.sim.sleep(2 * MOMENT).await;
+            }
+            count(cluster, &address(1), "zk_watch_count").await == 1
+        };
+        assert!(is_shared_after(30, 400).await);
+        assert!(!is_shared_after(2, 1000).await);
+        assert!(!is_shared_after(100, 400).await);
+        assert!(is_shared_after(220, 400).await);
+    });
+}
+
+#[test]
 fn one_clients_pipelines_share_a_window_and_all_are_answered() {
     const PIPELINES: usize = 20;
     const CALLS: usize = 1000;

@@ -3,7 +3,9 @@
 //! Its own is the nearest. But a replica that serves anyone runs read rounds, makes entries of its own and
 //! applies each round's writes at once. That is a quarter of all the work that lone calls take, and costs
 //! less only in the millisecond that a further hop adds. So a busy gateway leaves a replica that nobody
-//! else uses. `journal/decisions/speed/connections-in-batches.md` has the figures.
+//! else uses. But one node cannot take five nodes' surges, so a gateway whose calls pile up goes back at once.
+//! `journal/decisions/speed/connections-in-batches.md` and `journal/decisions/speed/the-namespace-in-a-surge.md`
+//! have the figures.
 
 use std::time::Duration;
 
@@ -18,6 +20,11 @@ const BUSY_RATE: u64 = 2000;
 const BULK_RATE: u64 = 32 << 20;
 /// With so many reads a second for others, its replica runs all the rounds that it can anyway.
 const OTHERS_RATE: u64 = 1000;
+/// Its calls have piled up if so many await their answers, and more than come in that time.
+const BACKLOG_CALLS_MIN: u64 = 512;
+const BACKLOG_MILLIS_MIN: u64 = 25;
+/// After that, or the loss of a shared replica, it shares none for so many reviews.
+const WARY_SECONDS: u32 = 30;
 /// No replica is shared whose quickest echo takes longer.
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(1);
 const ECHOES_MAX: usize = 16;
@@ -58,9 +65,26 @@ pub(super) struct Preference {
     pub would_share: bool,
     /// How many reads its replica had served at the last look.
     pub reads: u64,
+    /// In the last second.
+    calls: u64,
+    wary_seconds: u32,
 }
 
 impl Preference {
+    /// Says whether that has changed the preference.
+    pub fn note_unanswered(&mut self, calls: u64) -> bool {
+        calls >= BACKLOG_CALLS_MIN.max(self.calls * BACKLOG_MILLIS_MIN / 1000)
+            && self.stop_sharing()
+    }
+
+    /// Says whether it would have shared.
+    pub fn stop_sharing(&mut self) -> bool {
+        if self.would_share {
+            self.wary_seconds = WARY_SECONDS;
+        }
+        std::mem::take(&mut self.would_share)
+    }
+
     /// Comes once a second. The stream `is_at_own` replica or not, and that has served so many `reads` in
     /// all. Says whether the preference has changed.
     pub fn review(&mut self, carried: Carried, is_at_own: bool, reads: u64) -> bool {
@@ -71,7 +95,11 @@ impl Preference {
             true => (BUSY_RATE / 2, BULK_RATE),
             false => (BUSY_RATE, BULK_RATE / 2),
         };
-        let would_share = calls >= busy_rate && bytes < bulk_rate && of_others < OTHERS_RATE;
+        (self.calls, self.wary_seconds) = (calls, self.wary_seconds.saturating_sub(1));
+        let would_share = calls >= busy_rate
+            && bytes < bulk_rate
+            && of_others < OTHERS_RATE
+            && self.wary_seconds == 0;
         std::mem::replace(&mut self.would_share, would_share) != would_share
     }
 }

@@ -57,6 +57,11 @@ pub trait Downstream: Sync {
     /// Takes a batch, or some control.
     fn take(&self, batch: &[u8]) -> Result<(), Broken>;
 
+    /// How many of its clients' calls await their answers. It is asked at every turn.
+    fn unanswered_calls(&self) -> u64 {
+        0
+    }
+
     /// Comes ten times a second, until it has said for a while that it has no clients.
     fn tick(&self) -> bool;
 }
@@ -310,6 +315,9 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
         let (now, notes) = (self.uplink.host().now(), &mut *self.uplink.notes.lock());
         (notes.is_served, notes.failed_openings) = (false, self.state.failed_openings());
         notes.shunned_until.retain(|_, end| now < *end);
+        if self.successor.is_none() {
+            notes.preference.stop_sharing();
+        }
         if self.state.is_blocked() {
             notes.shunned_until.insert(self.replica, now + SHUNNED_FOR);
         }
@@ -326,6 +334,10 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
 
     fn exchange(&mut self, context: &mut Context) -> Result<(), Broken> {
         let has_read_all = self.receive(context)?;
+        if self.uplink.notes.lock().preference.note_unanswered(self.downstream.unanswered_calls()) {
+            self.uplink.host().mark("serving.stopped_sharing");
+            self.state.note_new_preference();
+        }
         self.state.hear_signs(self.pipe.take_signs());
         while self.next_tick.poll_unpin(context).is_ready() {
             self.next_tick = self.uplink.host().tick(TICK);

@@ -298,6 +298,10 @@ impl Downstream for Frontend<Remote> {
         Ok(())
     }
 
+    fn unanswered_calls(&self) -> u64 {
+        self.traffic.outstanding.get().try_into().unwrap_or(0)
+    }
+
     fn tick(&self) -> bool {
         let Remote { uplink, windows, channels, .. } = &self.backend;
         windows.forget_unused();

@@ -153,7 +153,6 @@ pub async fn serve_tcp(
     let connections_max = protocol.connections_max();
     entrance.capacity = Some(connections_max);
     entrance.admit_surplus(connections_max);
-    let per_turn = std::env::var("SW_ACCEPTS").map_or(ACCEPTS_PER_TURN, |it| it.parse().unwrap());
     let (report, mut reports) = mpsc::unbounded_channel();
     let (mut connections, mut number) = (Connections::default(), 0);
     let (mut waiting_since, mut was_idle) = (host.now(), true);
@@ -207,7 +206,7 @@ pub async fn serve_tcp(
         } else {
             connections.strangers.insert(number, host.spawn(attending));
         }
-        if number.is_multiple_of(per_turn) {
+        if number.is_multiple_of(ACCEPTS_PER_TURN) {
             let paused = host.now();
             stratum_host::yield_now().await;
             while paused - waiting_since < PACED_TIME_MAX

@@ -199,9 +199,3 @@ impl<B> Frontend<B> {
         self.served.host()
     }
 }
-
-pub(crate) fn sw(name: &str) -> bool {
-    static ALL: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("SW").unwrap_or_default());
-    !ALL.is_empty() && ALL.split(',').any(|it| it == name)
-}

@@ -21,12 +21,6 @@ const EXPIRIES_PER_TICK_MAX: usize = 256;
 const CHECKS_PER_TICK_MAX: usize = 4096;
 /// About 0.1 ms of work. Control tasks yield after so many, since the log and its barriers wait for them.
 pub(super) const WATCHES_PER_SLICE: usize = 256;
-pub(super) fn watches_per_slice() -> usize {
-    static N: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-        std::env::var("SW_SLICE").map_or(WATCHES_PER_SLICE, |it| it.parse().unwrap())
-    });
-    *N
-}
 
 /// Every replica has the watches, but only the expiry leader renews them and moves the clock.
 #[derive(Default)]
@@ -220,10 +214,10 @@ impl Deadlines {
     /// all have been renewed. Says whether it has.
     pub fn put_off_slice(&mut self, now: Instant) -> bool {
         let reading = self.clock.read(now);
-        let due = self.checks.iter().take(watches_per_slice()).take_while(|(at, _)| *at <= reading);
+        let due = self.checks.iter().take(WATCHES_PER_SLICE).take_while(|(at, _)| *at <= reading);
         let ends = due.map(|&(_, key)| (self.watched[&key].end(), key));
         let renewed = Vec::from_iter(ends.take_while(|&(end, _)| end > reading));
-        let is_whole = renewed.len() == watches_per_slice();
+        let is_whole = renewed.len() == WATCHES_PER_SLICE;
         if is_whole {
             self.put_off(renewed);
         }

@@ -17,7 +17,7 @@ use stratum_types::{NodeId, wire};
 use tokio::sync::Notify;
 
 use super::clock::{Clock, Delay, OUTAGE};
-use super::deadlines::watches_per_slice;
+use super::deadlines::WATCHES_PER_SLICE;
 use super::report::{Attributed, Receipt};
 use super::{Header, Key, Liveness, State, Term};
 
@@ -132,8 +132,7 @@ impl Liveness {
         let (this, serving) = (self.clone(), Arc::new(()));
         self.context.peers().serve(move |_, report: Attributed, responder| {
             let reply = Box::new(|receipt: &Receipt| responder.reply(receipt));
-            if report.report.renewed.len() <= watches_per_slice() || !report.report.asked.is_empty()
-            {
+            if report.report.renewed.len() <= WATCHES_PER_SLICE || !report.report.asked.is_empty() {
                 return this.hear(report, reply);
             }
             let hearing = this.clone().hear_in_slices(report, reply, Arc::downgrade(&serving));
@@ -150,7 +149,7 @@ impl Liveness {
     ) {
         self.context.host().mark("liveness.heard_in_slices");
         while serving.strong_count() > 0 {
-            let first = rest.report.renewed.len().saturating_sub(watches_per_slice());
+            let first = rest.report.renewed.len().saturating_sub(WATCHES_PER_SLICE);
             if first == 0 {
                 return self.hear(rest, reply);
             }

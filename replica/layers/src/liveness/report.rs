@@ -14,7 +14,7 @@ use stratum_types::{Incarnation, NodeId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::clock::{BACKLOGS_MAX, OUTAGE, TICK_MAX};
-use super::deadlines::watches_per_slice;
+use super::deadlines::WATCHES_PER_SLICE;
 use super::{Client, Key, Liveness};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -218,7 +218,7 @@ impl Liveness {
         };
         // In the order of the watches, each is found next to the last.
         own.sort_unstable_by_key(|&(key, _)| key);
-        for (number, slice) in own.chunks(watches_per_slice()).enumerate() {
+        for (number, slice) in own.chunks(WATCHES_PER_SLICE).enumerate() {
             if number > 0 {
                 yield_now().await;
             }

@@ -162,9 +162,6 @@ impl Serve for Remote {
     }
 
     fn prefetch(this: &Connection<Self>) {
-        if crate::frontend::sw("NOPF") {
-            return;
-        }
         let calls = &this.calls;
         [Span::of(this), Span::of(this.socket)].into_iter().for_each(Span::prefetch);
         let (in_flight, caller) = (calls.in_flight.as_slices().0, calls.caller.as_deref());

@@ -271,9 +271,9 @@ impl Downstream for Frontend<Remote> {
     /// No connection sees its output before the hub has all the notices that may precede it.
     fn take(&self, batch: &[u8]) -> Result<(), Broken> {
         let channels = &mut *self.backend.channels.lock();
-        if !super::sw("NOPF") {
-            channels.prefetch_inboxes(batch);
-        }
+
+        channels.prefetch_inboxes(batch);
+
         self.tell_hub(batch, channels)?;
         for Record { kind, channel, body } in records(batch).filter(|it| it.kind <= down::ANSWER) {
             match (kind, channels.inboxes.get(&channel)) {

@@ -101,7 +101,7 @@ impl Stream {
             return Ok(false);
         };
         let fits = reads_behind.len() < READS_BEHIND_MAX && call.frame.len() <= FRAME_BYTES_MAX;
-        if !fits || Kind::of(call.frame)? != Kind::Lookup || crate::frontend::sw("NOBEHIND") {
+        if !fits || Kind::of(call.frame)? != Kind::Lookup {
             return Ok(false);
         }
         self.frontend.host().mark("namespace.read_behind_lone_write");

@@ -233,9 +233,7 @@ impl Stream {
                 self.queue.reply_bytes += bytes;
                 Ok(bytes)
             }
-            None if !crate::frontend::sw("NOBEHIND") && self.try_lone_write(channel, call)? => {
-                Ok(DELEGATED_BYTES)
-            }
+            None if self.try_lone_write(channel, call)? => Ok(DELEGATED_BYTES),
             None => self.delegate(channel, call).map(|()| DELEGATED_BYTES),
         }
     }

@@ -443,6 +443,28 @@ fn a_busy_gateway_shares_the_leaders_replica_if_that_is_near_and_comes_back_when
 }
 
 #[test]
+fn a_gateway_whose_calls_pile_up_goes_back_to_its_own_replica_and_stays_for_a_while() {
+    simulate_only(Route::ByOwnGateway, async |cluster| {
+        let mut client = cluster.client(2).await;
+        client.ok(get_and_watch("/zookeeper")).await;
+        let mut is_shared_after = async |bursts: u32, calls: usize| {
+            for _ in 0..bursts {
+                client.send(vec![exists("/"); calls]).await;
+                for _ in 0..calls {
+                    client.reply().await.unwrap().unwrap();
+                }
+                cluster.sim.sleep(2 * MOMENT).await;
+            }
+            count(cluster, &address(1), "zk_watch_count").await == 1
+        };
+        assert!(is_shared_after(30, 400).await);
+        assert!(!is_shared_after(2, 1000).await);
+        assert!(!is_shared_after(100, 400).await);
+        assert!(is_shared_after(220, 400).await);
+    });
+}
+
+#[test]
 fn one_clients_pipelines_share_a_window_and_all_are_answered() {
     const PIPELINES: usize = 20;
     const CALLS: usize = 1000;
@@ -482,6 +504,27 @@ fn calls_that_follow_a_write_under_way_see_it_once_and_keep_their_order() {
         assert_eq!(client.ok(set("/", "")).await.version(), 3);
         assert_eq!(cluster.sim.marked("namespace.lone_write_adopted"), 1);
     });
+}
+
+#[test]
+fn a_few_reads_around_a_write_need_no_delegate_and_only_the_later_ones_see_it() {
+    for (reads, adopted) in [(3, 0), (4, 1)] {
+        simulate(async |cluster, mut client, mut writer| {
+            cluster.shard.log.delay_appends(NodeId(2));
+            client.send([get("/"), set("/", "")]).await;
+            client.send((0..reads).map(|_| get_and_watch("/"))).await;
+            assert_eq!(client.reply().await.unwrap().unwrap().version(), 0);
+            cluster.sim.sleep(MOMENT).await;
+            cluster.shard.log.land_appends(NodeId(2));
+            for _ in 0..=reads {
+                assert_eq!(client.reply().await.unwrap().unwrap().version(), 1);
+            }
+            assert_eq!(cluster.sim.marked("namespace.lone_write_adopted"), adopted);
+            cluster.assert_ran("namespace.read_behind_lone_write");
+            writer.ok(set("/", "")).await;
+            assert_eq!(client.take_events().await, [event(Change::Data, "/")]);
+        });
+    }
 }
 
 /// Writes and reads for so many seconds, on one connection. Returns the longest wait in the last.

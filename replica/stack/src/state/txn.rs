@@ -20,7 +20,7 @@ pub use self::time::Dating;
 use self::time::EntryTime;
 use self::writes::{Finished, Writes};
 use super::read::{StoreKey, open_range, store_key, store_range, untag};
-use super::{Meter, PLAYER, RangeCache, work};
+use super::{Meter, PLAYER, RangeCache, WantedRows, work};
 use crate::{
     Abort, Failure, FailureKind, Fault, Feature, Format, Holds, JobRows, Ownership, Place, Read,
     Tag, View, Work,
@@ -266,7 +266,8 @@ impl Txn {
         if self.meter.has_room_for(work) { Ok(()) } else { self.spend(work) }
     }
 
-    fn put_with(&mut self, key: &[u8], append: impl FnOnce(&mut Vec<u8>)) {
+    /// Puts the value that `append` adds to the vector, and leaves the rest of that as it is.
+    pub fn put_with(&mut self, key: &[u8], append: impl FnOnce(&mut Vec<u8>)) {
         let value_bytes = self.writes.put_with(self.owner, key, append);
         self.meter_last_write(key.len() + value_bytes);
     }
@@ -338,6 +339,10 @@ impl Txn {
     pub(crate) fn copy_onto(&self, base: View) -> Self {
         let Self { position, now, is_disk_full, owner, .. } = *self;
         Self { position, now, time: self.time.clone(), is_disk_full, owner, ..Self::new(base) }
+    }
+
+    pub(crate) fn rows_to_prefetch(&self) -> WantedRows {
+        WantedRows::for_prefetch(self.base.clone())
     }
 
     pub(crate) fn holds(&self) -> Option<&Holds> {

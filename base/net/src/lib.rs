@@ -6,8 +6,8 @@
 
 mod calls;
 mod dial;
-mod distrust;
 mod distance;
+mod distrust;
 mod duplicate_id;
 mod flush;
 mod frame;

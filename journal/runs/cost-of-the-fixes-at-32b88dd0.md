@@ -22,3 +22,11 @@ testing/referee/run load testing/referee/workloads/many-clients.json --up 5 --ow
 The main job's tails follow the CPU that was withheld, so they do not compare.
 
 **The fourth row may be a regression.** With many clients, the new build's read p99 was 44 ms on a quiet host, where the old one's never passed 5.8. No timeline was kept, so we cannot tell a stall of the host or the disk from one of the new stream.
+
+## It did not repeat
+On a quiet host, e864ecb3 and 06c95cc3 ran that second load in turn, six times each. **So the new stream costs 2%, and 0.2 ms at the p99.** We take the 44 ms for a stall of that host.
+
+| build | cores | reads' p99, ms | longest read, ms |
+| --- | --- | --- | --- |
+| 06c95cc3 | 4.52, 4.24, 4.32, 4.19, 4.23, 4.38 | 5.8, 4.9, 4.9, 4.8, 5.0, 5.1 | 54, 12, 12, 11, 14, 17 |
+| e864ecb3 | 4.45, 4.38, 4.36, 4.22, 4.46, 4.61 | 5.1, 5.1, 5.1, 4.9, 5.3, 5.4 | 12, 12, 13, 16, 16, 16 |

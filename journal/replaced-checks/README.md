@@ -76,3 +76,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [One member of the MetaStore stays in a silent zone](one-member-stays-in-a-silent-zone.md)
 - [Two checks of the witness were relaxed too far](two-checks-of-the-witness-that-were-too-loose.md)
 - [Edits that a second reader asked for, and that are not made yet](readings-with-edits-left.md)
+- [A session's ID is one byte longer](a-session-that-is-one-byte-longer.md)

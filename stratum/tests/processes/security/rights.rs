@@ -339,7 +339,7 @@ fn sessions_are_bound_also_while_a_node_has_joined_and_not_yet_started() {
         allowed(cluster, "root", "node list").contains(&spare_host(cluster, 2))
     }));
     let session = Curl::new(cluster, "root").token("POST sessions", "session");
-    assert_eq!(session.len(), 2 * 52, "it is not bound to its client");
+    assert_eq!(session.len(), 2 * 53, "it is not bound to its client");
 }
 
 #[test]

@@ -11,8 +11,11 @@ A stream's window aimed at one and a half times the least of its last seven roun
 ## Fix
 The target goes by the least round trip of the stream's life, and the window may fall to 32 KB, in place of 128. It falls below 128 only if it was full, since a late beat shows a pause more likely than a narrow link.
 
-That least alone would strangle a busy stream whose route has become longer. So seven samples in a row that miss the target at the smallest window raise it, by a quarter over their least, and not by a half.
-It rises again only for samples of twice the target. Four ends that each add a quarter cannot make those.
+That least alone would strangle a busy stream whose route has become longer. So seven samples in a row that miss the target at the smallest window raise it to a little over their least.
+It rises again only for samples of twice the target, which a few ends cannot cause each other.
+
+We first kept the factor of one and a half. The script passed, but a model of four streams that open one after another beside a flood had round trips of a second: each took the last one's queue for its distance.
+The factor is now nine eighths, which gives 0.3 to 0.4 s there, and 0.7 s with eight streams. To fill a far link with so little slack, a frame has 256 KB at most, and the window grows by half while no queue shows.
 
 | option, reasoned | why not |
 | --- | --- |

@@ -25,7 +25,7 @@ Only the last was built.
 | A second connection for control | Its beats say nothing of the first, which may be the one that loses large packets. Small calls would still wait behind megabytes. |
 | `TCP_NOTSENT_LOWAT` | It does not bound the queue in a router or a proxy. The socket is made before anybody knows that it is a stream. |
 | A fixed window | 128 KB allow 2.6 Mbit/s at 400 ms. And 4 MB are two seconds at 16 Mbit/s. |
-| **A window of what the link carries in one and a half round trips and 50 ms** | chosen |
+| **A window of what the link carries in one and a half round trips and 50 ms** | chosen, and [since narrowed](../../bugs/databases/queues-passed-for-distance.md) |
 
 Each beat is a probe, and so is a frame in every 32 KB. Their acknowledgements are also the sign of life. We had planned to go by confirmed beats alone. But those trail by the replica's distance from the expiry leader, which the gateway cannot know.
 So the gateway judges whether it is heard, and the replica whether its renewals count, each by its own least round trip.

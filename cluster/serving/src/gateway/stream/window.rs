@@ -13,9 +13,11 @@ use stratum_host::Instant;
 const BYTES_MIN: u64 = 32 << 10;
 const BYTES_AT_FIRST: u64 = 256 << 10;
 const BYTES_MAX: u64 = 64 << 20;
+/// A frame is acknowledged only once it has come whole, which adds to its round trip.
+const FRAME_BYTES_MAX: u64 = 256 << 10;
 /// So a full window always has some probe under way.
 const UNPROBED_BYTES_MAX: u64 = BYTES_MIN;
-/// What a full window may add to a round trip, besides half of that.
+/// What a full window may add to a round trip, besides an eighth of that.
 const QUEUE_TIME_MAX: Duration = Duration::from_millis(50);
 const SAMPLES: usize = 7;
 const ROUND_TRIPS_TO_GROW: u32 = 8;
@@ -81,7 +83,7 @@ impl Window {
 
     /// The most for one frame.
     pub fn frame_bytes(&self) -> usize {
-        (self.bytes / 4) as usize
+        FRAME_BYTES_MAX.min(self.bytes / 4) as usize
     }
 
     /// Notes a frame, and says whether it is to be a probe.
@@ -114,7 +116,10 @@ impl Window {
             self.rates.truncate(SAMPLES - 1);
             self.rates.push_front((in_flight as f64 / took.as_secs_f64()) as u64);
         }
-        let carried = (in_flight as f64 * target.div_duration_f64(took.max(target / 2))) as u64;
+        let mut carried = (in_flight as f64 * target.div_duration_f64(took.max(target / 2))) as u64;
+        if self.target.shows_no_queue(took) {
+            carried = carried.max(in_flight * 3 / 2);
+        }
         // With little on its way, a late probe shows a pause more likely than a narrow link.
         let least = if is_pressed { BYTES_MIN } else { BYTES_AT_FIRST / 2 };
         let bytes = match took > target {
@@ -136,7 +141,8 @@ impl Window {
 /// How long a round trip may take with the window full.
 ///
 /// Other streams, and this one's other direction, share the link's queues. If what they have queued passed
-/// for distance, each end would raise the others' targets without end.
+/// for distance, each end would raise the others' targets without end. A stream that opens beside a flood
+/// cannot help that, so a target is little more than the least round trip.
 #[derive(Default)]
 struct Target {
     /// The least of the stream's life, which no queue can raise.
@@ -148,17 +154,22 @@ struct Target {
 }
 
 impl Target {
+    fn shows_no_queue(&self, took: Duration) -> bool {
+        took <= self.distance.unwrap_or_default().max(self.detour) + QUEUE_TIME_MAX / 2
+    }
+
     fn review(&mut self, took: Duration, is_sample: bool) -> Duration {
         let distance = *self.distance.insert(self.distance.unwrap_or(took).min(took));
         self.detour = self.detour.min(took);
-        let (sure, doubtful) = (distance * 3 / 2 + QUEUE_TIME_MAX, self.detour * 5 / 4);
+        let sure = distance * 9 / 8 + QUEUE_TIME_MAX;
+        let doubtful = self.detour * 9 / 8 + QUEUE_TIME_MAX / 4;
         let target = sure.max(doubtful);
         if took <= target {
             self.misses.0.clear();
         } else if is_sample {
             self.misses.add_sample(took);
         }
-        // It rises a second time only by more than four ends could add to each other's, at a quarter each.
+        // It rises a second time only by more than a few ends could add to each other's.
         if let Some(least) = self.misses.least().filter(|_| self.misses.0.len() == SAMPLES)
             && (doubtful <= sure || least > 2 * target)
         {

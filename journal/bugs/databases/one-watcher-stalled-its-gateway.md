@@ -9,7 +9,7 @@ At 16 Mbit/s, a recursive watch on 8 MB of changes a second kept another client'
 A reply must follow every notice that it may show, so notices take no turns. Each batch held what had come while the last was sent, and so was four times as large.
 
 ## Fix
-The window measures what the link carries. Once the waiting notices are more than 0.7 s of that, and more than 1 MB, and still grow, the replica samples them, and gives up the heaviest lasting topics until those account for half.
+The window measures what the link carries. Once the waiting notices are more than 0.4 s of that, and more than 1 MB, and still grow, the replica samples them, and gives up the heaviest lasting topics until those account for half.
 It says so in the batch, and the gateway hangs up on their watchers, who keep their sessions.
 
 The gateway could not choose them itself. It sees a batch only when the next, larger one has been sealed.

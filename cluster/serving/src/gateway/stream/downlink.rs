@@ -39,7 +39,7 @@ const UNCONFIRMED_ROUND_TRIPS_MAX: u32 = 4;
 /// A slow replica still works off so much for a gateway that is parting.
 const BACKLOG_FINISHED_MAX: Duration = Duration::from_millis(100);
 /// How long the link may take for the news that every client's next answer waits behind.
-const NEWS_TIME_MAX: Duration = Duration::from_millis(700);
+const NEWS_TIME_MAX: Duration = Duration::from_millis(400);
 const BEATS_KEPT_MAX: usize = 1024;
 
 /// What a protocol does at a replica for the gateways.

@@ -5,6 +5,8 @@ Found by the customer's list: `far_nodes_answer_no_transaction` and `far_nodes_n
 ## How it showed
 The manual allows a round trip of 1.4 s. At 0.4 s a duplicate in a unique index was told to back off for ever. At 0.6 s the log was never trimmed. At 0.94 s no transaction was answered, and above 1 s nodes could not connect anew.
 
+By reading, writes also trickled above 0.3 s. That was not shown: 6 MB of writes at 0.6 s passed before the fix too.
+
 ## Cause
 Each call to a peer had a fixed limit, and so had each client's call. The only estimate of a round trip was capped at half a second, and three far peers passed for an overload.
 

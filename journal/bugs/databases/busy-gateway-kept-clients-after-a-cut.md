@@ -7,7 +7,7 @@ Under load, a node that was cut off kept its clients for up to 3.8 s, where two 
 
 ## Cause
 A gateway took itself for cut off once most replicas were silent. A node that is short of cores waits up to eight times as long to find a peer silent, so that it starts no failover in vain.
-This was shown in the simulator. The runs that gave that figure were not repeated, so they may have had other causes too.
+In the simulator such a gateway took 3.1 s. The runs that gave that figure were not repeated, so they may have had other causes too.
 
 ## Fix
 A gateway that has had no confirmation for four ticks, and hears nothing from another node, pings all replicas. It is cut off once *every* one has owed its pong for a second and five round trips, whatever its load.

@@ -14,6 +14,8 @@ It says so in the batch, and the gateway hangs up on their watchers, who keep th
 
 The gateway could not choose them itself. It sees a batch only when the next, larger one has been sealed.
 
+The script's other client now waits 1.1 to 1.9 s, in six runs. With 0.7 s in place of 0.4 it waited up to 2.5.
+
 ## What is left
 One burst of changes is still sent whole, so others wait for as long as the link takes for it. A gateway of 0.8.0 is sent everything, as before.
 

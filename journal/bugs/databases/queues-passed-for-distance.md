@@ -24,6 +24,7 @@ The factor is now nine eighths, which gives 0.3 to 0.4 s there, and 0.7 s with e
 | The kernel's least round trip | A proxy hides the distance from it. |
 
 ## Cost
+On a quick link, none that shows. In three runs each, by turns, a gateway gave 1.10 to 1.22 million small reads a second before, and 1.14 to 1.19 after. With values of 500 KB it gave 392 to 471 MB/s before, and 457 to 489 after.
 A busy stream whose route grows a second time, by less than 2.5 times, keeps the smallest window until the gateway next moves.
 
 ## Tests

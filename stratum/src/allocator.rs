@@ -13,6 +13,14 @@ const PAGED_BYTES_MAX: usize = 512 << 10;
 /// Three of mimalloc's sizes, less what it may add to align a block.
 const KEPT_SIZES: [usize; 3] = [(128 << 10) - 64, (192 << 10) - 64, (320 << 10) - 64];
 
+/// Every block of mimalloc's has this alignment. Asked for any, it takes a slow path for most sizes.
+const NATURAL_ALIGNMENT: usize = size_of::<usize>();
+
+#[expect(unsafe_code, reason = "the mimalloc crate links it, and does not offer it")]
+unsafe extern "C" {
+    fn mi_malloc(bytes: usize) -> *mut u8;
+}
+
 pub struct Allocator;
 
 fn rounded(bytes: usize) -> usize {
@@ -34,7 +42,10 @@ fn padded(layout: Layout) -> Layout {
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        unsafe { MiMalloc.alloc(padded(layout)) }
+        match layout.align() <= NATURAL_ALIGNMENT {
+            true => unsafe { mi_malloc(rounded(layout.size())) },
+            false => unsafe { MiMalloc.alloc(padded(layout)) },
+        }
     }
 
     #[inline]

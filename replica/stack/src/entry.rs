@@ -174,6 +174,8 @@ impl<'a> Entry<'a> {
     pub fn split_to(&mut self, length: usize) -> Result<Self, Fault> {
         let first = self.bytes.split_off(..length);
         let first = first.ok_or_else(|| unreadable("it is shorter than its header says"))?;
+        // The next part is most likely as long.
+        stratum_store::prefetch_bytes(self.bytes.get(..length).unwrap_or_default());
         Ok(Self { bytes: first, ..*self })
     }
 

@@ -126,8 +126,8 @@ impl Window {
 
     /// Whether to write it whole is hardly more than to write its new answers.
     pub fn is_mostly_new(&mut self) -> bool {
-        let old = self.answers.iter_mut().filter(|(_, answer)| answer.is_in_row);
-        old.map(|(_, answer)| answer.weight()).sum::<usize>() <= ROW_OVERHEAD
+        let mut old = self.answers.iter_mut().filter(|(_, answer)| answer.is_in_row);
+        old.try_fold(ROW_OVERHEAD, |room, (_, answer)| room.checked_sub(answer.weight())).is_some()
     }
 
     /// What its rows hold that they would not if they were written again.

@@ -31,8 +31,8 @@ impl Span {
 }
 
 /// A hint that the start of these, up to a kilobyte, is about to be used.
-pub fn prefetch_bytes(bytes: &[u8]) {
-    Span::of(bytes).prefetch();
+pub fn prefetch_bytes<T>(items: &[T]) {
+    Span::of(items).prefetch();
 }
 
 #[cfg(target_arch = "x86_64")]

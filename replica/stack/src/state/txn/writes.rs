@@ -13,7 +13,7 @@ use bytes::Bytes;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
-use stratum_store::{Change, WriteBatch};
+use stratum_store::{Change, WriteBatch, prefetch_bytes};
 
 use crate::Tag;
 use crate::state::read::StoreKey;
@@ -23,6 +23,7 @@ pub(super) const SHORT_BYTES_MAX: usize = 2 << 10;
 /// The memory of a larger apply batch is not kept for the next.
 const KEPT_BYTES_MAX: usize = 1 << 20;
 const KEPT_WRITES_MAX: usize = 4096;
+const ROOM_PREFETCHED_AHEAD: usize = 1 << 10;
 const TAG_BYTES: usize = size_of::<Tag>();
 
 /// A write is known by its number, which counts from zero in the order made.
@@ -224,6 +225,10 @@ impl Writes {
         bytes.extend_from_slice(&owner.0);
         bytes.extend_from_slice(key);
         let (key_end, value) = (bytes.len(), value(bytes));
+        // Another core has read these buffers since they were last written.
+        let ahead = ROOM_PREFETCHED_AHEAD..ROOM_PREFETCHED_AHEAD + bytes.len() - start;
+        prefetch_bytes(bytes.spare_capacity_mut().get(ahead).unwrap_or_default());
+        prefetch_bytes(all.spare_capacity_mut().get(4..5).unwrap_or_default());
         let is_same = |&other: &usize| all[other].key(bytes) == &bytes[start..key_end];
         let replaces = match latest.entry(hash, is_same, |&other| all[other].hash) {
             Entry::Occupied(mut entry) => Some(std::mem::replace(entry.get_mut(), number)),

@@ -88,7 +88,7 @@ fn in_a_stream_the_others_sync_seldom_and_are_never_far_behind() {
         found(cluster).await;
         let append = async |turn: u32| {
             cluster.sim.sleep(turn * ms(1) / 5).await;
-            let end = cluster.append(2, 1).await;
+            let end = cluster.append(2 + turn % 2, 1).await;
             cluster.sim.sleep(ms(25)).await;
             assert!(FIVE.iter().all(|node| cluster.log(*node).committed() >= end));
         };

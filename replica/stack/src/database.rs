@@ -21,9 +21,9 @@ pub trait Database: Send + Sync + 'static {
     /// The names of the layers and services that it [asks](Txn::ask) things of, or that it cannot do
     /// without for another reason. A stack that lacks one does not start.
     const NEEDS: &'static [&'static str] = &[];
-    /// Whether its clients do most things in one call. A shard that is busy with such calls alone keeps
-    /// each waiting for a few milliseconds more, to serve more at once.
-    const CALLS_STAND_ALONE: bool = false;
+    /// Whether its clients seldom need one read's answer in order to make the next. A shard that is busy
+    /// with only such reads keeps each waiting for up to a millisecond more, to serve more at once.
+    const READS_STAND_ALONE: bool = false;
 
     type Command: Wire + Sync;
     type Reply: Wire;
@@ -121,6 +121,9 @@ pub struct Description {
     /// One of a few kinds, such as puts and transactions. An overloaded shard is shared equally among the
     /// kinds that wait, so a flood of one does not hold up the others.
     pub kind: u8,
+    /// Whether it is all of its client's task, and no step of several, as a lock's writes are. A shard that
+    /// is busy with only such commands keeps each waiting for up to 5 ms more, to commit more at once.
+    pub stands_alone: bool,
     /// Whether it stores when a time to live ends, as with the time layer's `Expiries`. It then waits for
     /// a poll of the clocks, and is refused while too few answer. A timer needs no poll.
     pub needs_clock_poll: bool,
@@ -137,6 +140,7 @@ impl Default for Description {
             priority: Priority::Data,
             returns_data: false,
             kind: 0,
+            stands_alone: false,
             needs_clock_poll: false,
             needs_clock_poll_in_format_7: false,
             digest: None,

@@ -35,13 +35,18 @@ impl<D: Database> Handle<D> {
 
     /// Prepares a command. Await the result, or finish it with [`then`](Proposing::then).
     pub fn propose(&self, command: &D::Command) -> Proposing<'_, D> {
-        if !D::CALLS_STAND_ALONE {
-            self.replica.shared().writers.note_chained_call();
-        }
         let mut proposal = Proposal::of_command::<D>(command, None);
         let Description {
-            priority, needs_clock_poll, needs_clock_poll_in_format_7, digest, ..
+            priority,
+            needs_clock_poll,
+            needs_clock_poll_in_format_7,
+            digest,
+            stands_alone,
+            ..
         } = D::describe(command);
+        if !stands_alone {
+            self.replica.shared().writers.note_chained_call();
+        }
         (proposal.0.priority, proposal.0.digest) = (priority, digest);
         if needs_clock_poll || needs_clock_poll_in_format_7 {
             // Before that feature every batch waits for a poll.
@@ -96,7 +101,7 @@ impl<D: Database> Handle<D> {
     /// A view that shows every write that anyone was told of, or saw, before this call. One view
     /// serves all of the reads that had arrived by then.
     pub async fn read(&self) -> Result<View, Failure> {
-        if !D::CALLS_STAND_ALONE {
+        if !D::READS_STAND_ALONE {
             self.replica.shared().readers.note_chained_call();
         }
         match self.try_read() {

@@ -42,7 +42,7 @@ impl Database for Table {
     const NAME: &'static str = "table";
     const SHARDING: Sharding<Self::Command> = Sharding::of::<Self>();
     const NEEDS: &'static [&'static str] = &[Time::NAME, Jobs::NAME, Freed::SERVICE];
-    const CALLS_STAND_ALONE: bool = true;
+    const READS_STAND_ALONE: bool = true;
 
     type Command = Command;
     type Reply = Written;
@@ -120,6 +120,7 @@ impl Database for Table {
             priority: if mutations.iter().any(adds) { Priority::Data } else { Priority::Cleanup },
             returns_data: matches!(command, Command::WriteIf { gets, .. } | Command::PlannedWrite { gets, .. } if !gets.is_empty()),
             kind,
+            stands_alone: !matches!(command, Command::PlannedWrite { .. }),
             needs_clock_poll: mutations.iter().any(has_ttl),
             digest: if let Command::PlannedWrite { plan, .. } = command {
                 Some(plan.request)

@@ -1,8 +1,9 @@
 //! Whether a replica's callers can wait for longer, so that more of them share a round.
 //!
 //! A lock takes three writes in a row, and a session's calls wait for each other, so each of those
-//! feels a wait several times. Calls that [stand alone](crate::Database::CALLS_STAND_ALONE) feel it
-//! once. While there are no others, rounds are further apart.
+//! feels a wait several times. [Reads](crate::Database::READS_STAND_ALONE) and
+//! [commands](crate::Description::stands_alone) that stand alone feel it once. While there are no
+//! others, rounds are further apart. `journal/decisions/speed/patient-rounds.md` has the figures.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;

@@ -28,6 +28,7 @@
 - [One scheduler for writes](one-scheduler-for-writes.md)
 - [One fair queue](one-fair-queue.md)
 - [The write round: one cadence, exact timers, and lazy followers](the-write-round.md)
+- [Patient rounds](patient-rounds.md): the fixed cost of a shard, counted
 - [The second parser of HTTP/2 stays](the-second-parser-stays.md)
 - [Fewer rounds, and one write to a peer in a turn](fewer-rounds.md) (replaced in part)
 - [Cheaper writes, flushes and compactions](cheaper-flushes-and-compactions.md)

@@ -5,12 +5,12 @@ The tricks and thresholds of 0.9.0, which the architecture's page used to list. 
 ## What makes a write cheap
 - **Batches grow with the load.** A [scheduler](../../../replica/stack/src/replica/scheduler.rs) says when a batch goes, by one [credit](../../../replica/stack/src/replica/credit.rs): the least that the log and the player allow. `stratum_write_wait_seconds_total` shows which limit holds writes back.
 - **A plain write polls no clock.** A write that gives a row a TTL [waits for a new poll](../../../replica/stack/src/replica/unpolled.rs) before it joins a batch, as do its client's later writes of that kind.
-- **Writes share rounds.** Under a steady stream, all nodes' writes [share rounds](../../../log/loglets/src/native/cadence.rs) that are 2 to 6 ms apart: closer if the stream is heavy, or the servers are far apart. Writers who each wait for their answers are not held back.
-- **A round goes to a bare majority.** A busy log is [thrifty](../../../log/loglets/src/native/thrifty.rs): a round goes to the quickest three, and to all only if those are late. The other two get it with the news of its commit, and sync it within 15 ms. That news goes at once to a node that has lately read or written, and every 10 ms to the rest. So a round takes three syncs, and four to eight messages.
+- **Writes share rounds.** Under a steady stream, all nodes' writes [share rounds](../../../log/loglets/src/native/cadence.rs) that are 2 to 6 ms apart: closer if the stream is heavy, or the servers are far apart. They are up to 11 ms apart while all writes are [patient](patient-rounds.md). Writers who each wait for their answers are not held back.
+- **A round goes to a bare majority.** A busy log is [thrifty](../../../log/loglets/src/native/thrifty.rs): a round goes to the quickest three, and to all only if those are late. The other two get it with the news of its commit, and sync at most every 15 ms. That news goes at once to a node that has lately read or written. The rest get it every 10 ms, or in a stream with a round every 18 to 28 ms. So a round takes three syncs, and four to eight messages.
 - **Apply allocates little.** The player applies on [the loop](../../../docs/architecture.md#threads), unless the entry is costly. The command is decoded where it lies, and its rows go into [one buffer](../../../replica/stack/src/state/txn/writes.rs) that every apply batch reuses, so a put allocates nothing above the store. A replica that has no readers, writers or events for watchers [applies a busy log](../../../replica/stack/src/replica/lazy.rs) only every 50 ms.
 
 ## What makes a read cheap
-- **Reads share rounds.** While they keep coming they [wait for each other](../../../replica/stack/src/replica/read_pace.rs), for 1.5 ms at a quiet replica, 0.9 at a busy one, less at a distant one, and up to 4 at one that is short of cores.
+- **Reads share rounds.** While they keep coming they [wait for each other](../../../replica/stack/src/replica/read_pace.rs), for 1.5 ms at a quiet replica (2.5 if all are [patient](patient-rounds.md)), 0.9 at a busy one, less at a distant one, and up to 4 at one that is short of cores.
   Readers who each wait for their answers are not held back. Slow rounds overlap.
 - **A round asks a bare majority**, and the others if one takes longer than it usually does. A busy sequencer asks one more at once. One message asks a server about all shards, and a later answer makes up for a lost one.
   A turn's questions, answers and acknowledgements go to a peer in [one write](../../../base/net/src/link.rs).

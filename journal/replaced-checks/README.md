@@ -72,6 +72,7 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [Three scripts upgraded from 0.7.0 node by node](scenes-that-need-0.7.0.md)
 - [Scripts that upgraded 0.7.0 node by node](upgrades-from-070.md)
 - [A multi no longer empties the replicas' histories](a-multi-that-no-longer-empties-the-history.md)
+- [A transfer's least rate is eight times the log's growth](a-transfers-least-rate.md)
 - [A stored `HashSet` is no longer a flaw](a-hash-set-that-is-no-flaw.md)
 - [One member of the MetaStore stays in a silent zone](one-member-stays-in-a-silent-zone.md)
 - [Two checks of the witness were relaxed too far](two-checks-of-the-witness-that-were-too-loose.md)

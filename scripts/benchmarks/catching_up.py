@@ -129,7 +129,8 @@ def show_verdict(report: Path) -> None:
     found = json.loads(report.read_text())
     phase = found["phases"][0]
     print(found["summary"])
-    print(f"longest stall {phase['longest_write_stall_ms']:.0f} ms, and the referee's own lateness {phase['generator']['lateness_p99_ms']:.0f} ms at p99;", phase["errors"] or "no call failed")
+    stall, lateness = phase["longest_write_stall_ms"], phase["generator"]["lateness_p99_ms"]
+    print(f"longest stall {stall:.0f} ms, and the referee's own lateness {lateness:.0f} ms at p99;", phase["errors"] or "no call failed")
 
 
 def show_steps(log: str, since: float) -> None:

@@ -7,6 +7,8 @@ The log was kept for 10 s for a replica that did not answer. A reboot takes long
 store, which is 22 GB at Kestrel's size, and every other replica read its own for the audit.
 
 ## The rule
+The quarter below is [now two thirds](../speed/the-cheaper-way-back.md).
+
 For a replica that has been silent for 10 s, the log is kept while all of these hold. Once one fails, it is trimmed as if that replica did not exist.
 
 | the log that it needs is | why |

@@ -19,6 +19,7 @@
 - [ZooKeeper and etcd on the serving path](zookeeper-and-etcd-on-the-serving-path.md)
 - [Catching up on separate machines](catching-up-on-separate-machines.md)
 - [Relaying a flood](relaying-a-flood.md)
+- [The cheaper way back into a flood](the-cheaper-way-back.md)
 - [The read round](the-read-round.md) (replaced in part)
 - [Read rounds belong to the node](read-rounds-of-the-node.md)
 - [One loop for control, apply and clients](one-loop.md)

@@ -24,7 +24,7 @@ The first column is e864ecb3 on 24 cores. The last has these changes and the che
 
 With ten million rows, e864ecb3 on 32 cores took 135,000 to 185,000 puts a second before the follower returned. The host withheld two cores, and its memory was fresh.
 The first copy was lost with its donor, after about 15 s. The second donor's audit and flushes came on top of its compactions: it waited for its drains for 20 to 50% of the time, and fell about 10 s behind.
-So its rounds ended where it stood, and the snapshot was installed after about 95 s. Only 3.7 GB of log had been missed, but that was over a quarter of the store, and had been trimmed.
+The snapshot was installed after about 95 s. Which node was the donor is inferred from its load, since the logs were lost. Only 3.7 GB of log had been missed, but that was over a quarter of the store, and had been trimmed.
 
 ## The stall is the referee's
 No second passed without commits. The referee times a stall from when a call was due, and drops a call that it is a second late for. So **a referee that falls a second behind reports a stall of 1.0 to 1.2 s**.
@@ -60,7 +60,7 @@ The first two ran on one node with three million rows and a budget of 600 MiB, s
 
 | try | result |
 | --- | --- |
-| Compactions side by side at all times (cd9f16ba). RocksDB runs only one until it owes 4 GB | 236,000 to 307,000 in five runs, against 275,000 and 303,000. Both met the limit of 24 unmerged files |
+| Compactions side by side at all times (cd9f16ba). RocksDB runs only one until it owes 4 GB | 236,000 to 307,000 in five runs, against 275,000 and 303,000. Both had a second of under 10,000, which we take for the limit of 24 unmerged files |
 | Eight threads for compactions | 236,000, at 32 µs a put against 22 to 30 |
 | A second thread saves and checks a drain's file while it is written (af7f337e) | Replay took 543,000 and 562,000 against 514,000 and 483,000 on idle cores, and was slower on busy ones. It is worth its code only once the drain is the limit |
 | Reads ahead of 1 MiB | 332,000 against 338,000 |
@@ -78,6 +78,6 @@ Not built:
 **The shard does not take all puts while a replica returns.** Five nodes and the referee fill the machine, and each refusal then costs a retry.
 
 - **Compaction costs each node about 15 µs a put with ten million rows**, since it rewrites each row four or five times. Five nodes need 19 cores for that alone. A flood's first 30 s only look better, while unmerged files gather.
-- **About a fifth of that is waiting for locks**, in the small model above: 640 of 3,289 samples were in the block cache's and in `malloc`'s. RocksDB reads each file back through that cache, and no option stops it. That cache had two shards, and a full one has eight.
+- **A sixth of that or more is waiting for locks**, in the small model above: at least 548 of 3,289 samples were in the block cache's and in `malloc`'s. RocksDB reads each file back through that cache, and no option stops it. That cache had two shards, and a full one has eight.
 - At 24 unmerged files a drain waits, and its writer is paced to a buffer in 20 s. That is 14,000 puts a second (*arithmetic*), which fits the 11,000 that a leader once took for 8 s.
 - A rebuild's effect on the writes' p99, and a bulk load, were not measured on separate machines.

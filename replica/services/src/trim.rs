@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_net::{Message, Request};
 use stratum_stack::{Context, Position, Priority, ReplicaState, Rule, Service, View};
-use stratum_store::StoreError;
 use stratum_types::NodeId;
 use tokio::sync::watch;
 
@@ -228,8 +227,8 @@ impl Trim {
             if before.position == Some(applied) {
                 continue;
             }
-            let has_time = !is_awaited && !self.context.quota().is_any_short();
-            let result = self.flush(has_time && timing.is_busy(0)).await;
+            let store = self.context.store();
+            let result = host.unblock(move || store.flush()).await;
             if self.flushed.borrow().store != before.store {
                 continue;
             }
@@ -241,19 +240,6 @@ impl Trim {
                 }
             }
         }
-    }
-
-    async fn flush(&self, at_leisure: bool) -> Result<(), StoreError> {
-        let (host, store) = (self.context.host(), self.context.store());
-        if at_leisure {
-            let store = store.clone();
-            tokio::select! {
-                biased;
-                result = host.unblock(move || store.flush_at_leisure()) => return result,
-                () = self.until_flush_is_awaited() => {}
-            }
-        }
-        host.unblock(move || store.flush()).await
     }
 
     async fn may_put_flush_off(&self, timing: &mut FlushTiming) -> bool {

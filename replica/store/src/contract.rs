@@ -93,12 +93,6 @@ pub trait Store: Any + Send + Sync {
     /// Makes every earlier write durable. *Slow.*
     fn flush(&self) -> Result<(), StoreError>;
 
-    /// A `flush` that leaves cores and disk to other work, and so may take seconds longer. It hurries
-    /// once another call waits for it. *Slow.*
-    fn flush_at_leisure(&self) -> Result<(), StoreError> {
-        self.flush()
-    }
-
     /// A `flush` of only the writes that have left its buffers, so it makes no small file. Gives the
     /// store as it was after the last of those. *Slow.*
     fn flush_drained(&self) -> Result<Arc<dyn Snapshot>, StoreError> {

@@ -16,7 +16,6 @@ use crate::row_sum::changed_in_memory;
 use crate::{Change, Store, StoreError};
 
 const KEYS_AHEAD: usize = 48;
-const ROWS_A_STEP: usize = 64;
 
 /// The rows of a buffer, in order. They are not copies.
 pub(super) struct Sorted<'a> {
@@ -95,23 +94,9 @@ impl Sorted<'_> {
 
     /// *Slow.*
     pub fn write_to(&self, store: &dyn Store) -> Result<(), StoreError> {
-        self.write_in_steps_to(store, || ())
-    }
-
-    /// *Slow.*
-    pub fn write_in_steps_to(
-        &self,
-        store: &dyn Store,
-        after_step: impl Fn(),
-    ) -> Result<(), StoreError> {
-        let changes = self.changes().zip(1_usize..).inspect(|(_, count)| {
-            if count.is_multiple_of(ROWS_A_STEP) {
-                after_step();
-            }
-        });
         // Checked last, since the write may take seconds, and gives whatever it finds a checksum.
         let check = |sum| if Some(sum) == self.sum { Ok(()) } else { Err(changed_in_memory()) };
-        store.write_if(&mut changes.map(|(change, _)| change), &check)
+        store.write_if(&mut self.changes(), &check)
     }
 
     /// What `index` becomes once these rows are written. `None` if their keys have changed. *Slow.*

@@ -34,9 +34,8 @@ impl Buffered {
         origin: &Self,
         changes: &mut dyn Iterator<Item = Change>,
     ) -> Result<(), StoreError> {
-        let _alone = self.lock_below();
+        let _alone = self.0.writing_below.lock();
         self.forget_handover();
-        origin.0.leisure.end();
         origin.finish_handover()?;
         let (cut, changes) = (origin.strata(), owned(changes));
         let mut now = Strata::over(&self.0.host, &self.0.share.pool, cut.clone());

@@ -38,3 +38,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Floods on one port delay reads on another](floods-across-ports.md)
 - [Cold reads take a node past its stated memory](cold-reads-outgrow-memory.md)
 - [A returning node made itself and the others take gigabytes](returning-nodes-swelled.md)
+- [On a host that withholds CPU, reads were slower than 0.7.0's](loops-blind-to-withheld-cpu.md)

@@ -48,7 +48,8 @@
 - [Herds and floods](herds-and-floods.md): crowds of watchers, turns for ports, and pacing by lag
 - [A profile-guided build](a-profile-guided-build.md)
 - [Fewer loops, and honest gaps between read rounds](fewer-loops-and-honest-gaps.md)
-- [A starved host](a-starved-host.md): no regression, and the rule for loops stays
+- [A starved host](a-starved-host.md): no regression was found (replaced)
+- [Loops on a shared host](loops-on-a-shared-host.md): stalls spread the work, and what failed for flushes
 - [More polls, sliced apply, and a pace that knows its rate](polls-slices-and-the-pace.md), and what floods still miss
 - [Lone ZooKeeper calls](connections-in-batches.md): one route through gateways, and batches of connections that gained nothing
 - [The namespace at 225,000 calls a second, and through a deploy](the-namespace-at-its-floor.md)

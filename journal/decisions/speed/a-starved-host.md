@@ -1,3 +1,5 @@
+Replaced by [loops on a shared host](loops-on-a-shared-host.md), which found the regression that this missed.
+
 # A starved host, and why loops are still counted by their CPU time
 
 *2027-01-10.* Code: `base/host/src/real/loops/demand.rs`. 199afb7f has the drivers, `scripts/starved` and `scripts/starve.c`.

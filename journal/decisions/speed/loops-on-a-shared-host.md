@@ -8,7 +8,7 @@ The customer's stand-in stops single threads with `ptrace`. In its *capped* scen
 `kestrel.json` ran at 150,000 with 200,000 rows in memory, on six EPYC cores, and the referee had two. Builds were incremental, and so slower than plain ones. No answer was wrong.
 
 **Both machines were themselves short of CPU.** One was compiling on its other cores, and the other's host withheld up to 370 CPU-seconds from a run of a minute.
-One setting, run 21 times by mistake under seven names, gave p99s of 55 to 137 ms beside spinning threads. So believe only a factor of about 1.5, and only within one table.
+One setting, run twelve times by mistake under four names, gave p99s of 55 to 121 ms beside spinning threads. So believe only a factor of about 1.5, and only within one table.
 
 ## The rule
 A loop knows its time awake and its CPU time. A gap of 1 ms or more between the two is a *stall*. `schedstat` tells how much of it was spent in this machine's run queue, and the rest was withheld.
@@ -17,7 +17,7 @@ A loop knows its time awake and its CPU time. A gap of 1 ms or more between the 
 - A starved node adds those loops at once, without a backlog.
 - A starved loop naps for as long as it has just worked, and its turns are up to 1.5 ms apart. So the loops share the work evenly, and together poll no more often than before.
 
-It takes about three stalls a second to stay starved. A host with none pays for no further system call.
+It takes one or two such stalls a second to stay starved. A host with none pays for no further system call.
 
 ## Each change
 The reads' p99 in ms, in the capped scene. Each row adds to the one above, but the second. The first column has the two best of twelve scenes, since the host spoiled most of the others.
@@ -43,7 +43,18 @@ In turn with 0.7.0, in scenes of 4 s. **The ratio is 0.90, where it was 1.5 to 1
 
 Half of 0.7.0's figure is less than the p99 with no cap. What is left above that is the rule's own probing: it needs some stalls to know that the host is still shared. And on six cores each added loop waits for one.
 
+Two more series took turns with the build before, e864ecb3:
+
+| | before | after |
+| --- | --- | --- |
+| the reads' p99 over the 10 s around the first flush, ms | 13.4, 46.8, 12.7, 10.0 | 8.3, 7.4, 13.0, 8.0 |
+| 200,000 puts a second for 6 s on nine cores: the p99, ms | 86,000 failed, 745, 668 | 46, 17, 356,000 failed |
+
+Each build collapsed once in that flood, with the referee a second late. We did not trace either, so this shows neither a gain nor a loss.
+
 ## What failed for loops
+The first row, the slices and the overdue loop were timed with a build whose cache was later found damaged, so it may have held other changes.
+
 | try | result |
 | --- | --- |
 | Any stalls put the node at 35% a loop for seconds, whatever its run queue says | Seven loops waited for a core for 2.6 s each second. Those that held locks stalled the others, which kept the node in that state: 20 and 50 ms, against 17 and 34. So the run queue must count against it. |

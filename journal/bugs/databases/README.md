@@ -82,6 +82,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A cluster that was wiped and founded again kept its etcd ID](refounded-cluster-kept-its-etcd-id.md)
 - [What a tester found in transactions](first-tries-at-transactions.md)
 - [A notice was judged by the watches of a later time](notices-judged-by-later-watches.md)
+- [A surge of reconnections crowded the replica that all gateways shared](surge-crowded-the-shared-replica.md)
 - [A gateway that parted forgot renewals and credit](parting-gateway-forgot-renewals.md)
 - [A replica that was cut off went on giving pongs](cut-off-replica-gave-pongs.md)
 - [One client's large calls stalled a gateway, and ended others' sessions](one-client-filled-the-stream.md)

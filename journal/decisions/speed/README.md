@@ -51,5 +51,7 @@
 - [A starved host](a-starved-host.md): no regression, and the rule for loops stays
 - [More polls, sliced apply, and a pace that knows its rate](polls-slices-and-the-pace.md), and what floods still miss
 - [Lone ZooKeeper calls](connections-in-batches.md): one route through gateways, and batches of connections that gained nothing
+- [What a ZooKeeper call costs](what-a-zookeeper-call-costs.md): prefetching in apply and at a gateway, and renewals in slices
+- [The namespace in a surge of reconnections](the-namespace-in-a-surge.md): when a gateway stops sharing a replica
 - [The namespace at 225,000 calls a second, and through a deploy](the-namespace-at-its-floor.md)
 - [Tunings](tunings.md): what makes a write and a read cheap, and the thresholds of the controller and the gateways

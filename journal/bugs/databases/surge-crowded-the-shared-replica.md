@@ -12,7 +12,7 @@ Busy gateways share one replica to save CPU. They left it only after it had been
 A gateway goes back to its own replica as soon as its calls pile up, or it loses the shared one. [The decision](../../decisions/speed/the-namespace-in-a-surge.md) has the figures and the wrong guesses.
 
 ## Cost
-For 30 s after that, lone calls take up to an eighth more CPU.
+For 30 s after that, lone calls take up to a sixth more CPU.
 
 ## Tests
 In simulation, `a_gateway_whose_calls_pile_up_goes_back_to_its_own_replica_and_stays_for_a_while`. The benchmark is the referee's `surge.json`.

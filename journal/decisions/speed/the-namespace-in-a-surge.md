@@ -12,7 +12,7 @@ testing/referee/run load testing/referee/workloads/surge.json --up 5 --own-cores
 
 ## The cause
 Each node's metrics were read four times a second. All five gateways [shared the leader's replica](connections-in-batches.md#when-a-gateway-shares), which served the table too.
-That node took six cores and the others 1.5 each, while 20,000 calls waited for it. No write waited for apply. The first gateway left after 1.3 s, since a replica's delay is a median over 0.7 s, and gateways leave one a second.
+That node took six cores and the others 1.5 each, while 20,000 calls waited for it. Writes hardly waited for apply. The first gateway left after 1.3 s, since a replica's delay is a median over 0.7 s, and gateways leave one a second.
 
 After the leader's death they all went to the next one. We believe that the backlog also feeds itself: the longer writes take, the more have another call behind them, and each of those needed a delegate.
 
@@ -21,12 +21,12 @@ The reads' p99 in ms, in the surge and in the one with the leader's death. The r
 
 | | surge | with the leader's death | |
 | --- | --- | --- | --- |
-| 0.7.0, on 32 quiet cores | 82 | 123 | On the 24 it dropped 70,000 calls, while the machine was at its busiest |
-| 0.8.0 | 213 | 45,000 calls dropped | |
+| 0.7.0, on 32 quiet cores | 82 | 123 | On the 24 it dropped 54,000 calls, while the machine was at its busiest |
+| 0.8.0 | 213 | 43,000 calls dropped | |
 | e864ecb3 | 528, 307, 442 | 954, 457, 766 | |
 | **[Three reads may wait behind a lone write](../../../databases/namespace/src/frontend/upstream/lone_writes.rs), and a write behind a read may be lone** | no gain that shows: all runs had a second or so, on a host that withheld CPU | | kept, since it spares most delegates of sessions with two calls under way |
 | and **[a gateway whose calls pile up goes back to its own replica](../../../cluster/serving/src/gateway/stream/own_replica.rs)** | 158 | 103 | chosen. All five were back within 0.3 s |
-| Never sharing | not run | | it costs `many-clients.json` an eighth more cores |
+| Never sharing | not run | | it costs `many-clients.json` a sixth more cores |
 | Counting a write as several calls when a replica offers room | not built | | rates are counted by the second, and the surge is over by then |
 | Accepting 64 connections in a turn, or all, in place of 16 | 246, 264 and 245, 169, against 151, 179, in a smaller surge | | no gain. `deploy.json` showed no difference either |
 
@@ -35,7 +35,7 @@ Calls have piled up when 512 await their answers, and more than come in 25 ms. T
 **The wrong guesses** were the pace of accepting, whose 250 ms looked just like the tail, and apply, which takes 18 µs for each create or delete. Apply is only the second limit.
 
 ## What it costs
-A stall of 50 ms, or one client's pipeline of 512 calls, ends a gateway's sharing for 30 s. Meanwhile lone calls take up to an eighth more CPU.
+A stall of 50 ms, or one client's pipeline of 512 calls, ends a gateway's sharing for 30 s. Meanwhile lone calls take up to a sixth more CPU.
 
 ## What is left
 - The surge's first second still has a p99 of about 200 ms. The referee dials 8,000 connections then, and is itself 10 to 16 ms late.

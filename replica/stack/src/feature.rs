@@ -188,8 +188,6 @@ features! {
         RequestIdsAreClaimed,
         /// A transaction's part is tried again, with the others' premises held, before its rejection counts.
         RejectionsAreConfirmed,
-        /// While outages come more often than a watch's timeout, the log says how long it has been silent.
-        SilenceOutlastsOutages,
         /// A look-up's page names its cluster and its table.
         LookUpPagesAreStamped,
         /// A shard that went back takes no command for a dataset until it has the map's settings or drop.

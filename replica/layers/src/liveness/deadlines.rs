@@ -11,7 +11,6 @@ use stratum_types::NodeId;
 use super::Key;
 use super::clock::{Clock, Delay, Reading, TICK_MAX};
 use super::report::Renewal;
-use super::silences::{KEYS_PER_ENTRY_MAX, Silences};
 
 /// So many stalls in one silence give a full timeout anew. With no limit, nothing would expire on a
 /// log that is merely uneven.
@@ -27,7 +26,6 @@ pub(super) const WATCHES_PER_SLICE: usize = 256;
 #[derive(Default)]
 pub(super) struct Deadlines {
     pub clock: Clock,
-    pub silences: Silences,
     watched: BTreeMap<Key, Watched>,
     /// When to look at each watch next. Renewals do not move it, so they cost no reordering.
     checks: BTreeSet<(Reading, Key)>,
@@ -111,9 +109,6 @@ impl Deadlines {
     /// A renewal that is reported again is older by then, and so counts once.
     pub fn renew(&mut self, key: Key, age: Duration, now: Instant) {
         let Some(watched) = self.watched.get_mut(&key) else { return };
-        if age < watched.timeout {
-            self.silences.note_renewal(key);
-        }
         let later_by = (now - watched.renewed).saturating_sub(age);
         if !later_by.is_zero() {
             let deadline = (self.clock.read(now) + watched.timeout).saturating_sub(age);
@@ -169,33 +164,12 @@ impl Deadlines {
         Some(watched.deadline.saturating_sub(self.clock.read(now)).min(watched.timeout))
     }
 
-    /// For a new expiry leader, whose clock has stood still while others counted.
-    pub fn shorten_marked(&mut self, now: Instant) {
-        let reading = self.clock.read(now);
-        for key in self.silences.marked() {
-            let Some(watched) = self.watched.get_mut(&key) else { continue };
-            watched.deadline = reading + self.silences.allowance(key, watched.timeout);
-            self.checks.remove(&(replace(&mut watched.check_at, watched.deadline), key));
-            self.checks.insert((watched.deadline, key));
-        }
-    }
-
-    pub fn to_be_marked(&self) -> Vec<Key> {
-        let all = self.watched.iter();
-        let all = all.filter(|&(&key, it)| self.silences.should_mark(key, it.timeout, it.renewed));
-        all.map(|(&key, _)| key).take(KEYS_PER_ENTRY_MAX).collect()
-    }
-
-    /// Gives watches their full timeouts anew, since their clients may have to find a node again. One that
-    /// is marked as silent gets what it has left.
+    /// Gives watches their full timeouts anew, since their clients may have to find a node again.
     pub fn restart_after(&mut self, delay: Delay, now: Instant) {
         let reading = self.clock.read(now);
         // A barrier and a commit may both meet one stall, and it counts once.
         let is_another = replace(&mut self.restarted, reading) != reading;
-        if delay == Delay::Outage {
-            self.silences.note_outage(now);
-        }
-        for (&key, watched) in &mut self.watched {
+        for watched in self.watched.values_mut() {
             watched.restarts = match (delay, watched.restarts) {
                 (Delay::Outage, _) => 0,
                 (Delay::Stall, count @ ..RESTARTS_MAX) | (Delay::Usual, count @ 0) => {
@@ -203,8 +177,7 @@ impl Deadlines {
                 }
                 _ => continue,
             };
-            let allowance = self.silences.allowance(key, watched.timeout);
-            watched.deadline = watched.deadline.max(reading + allowance);
+            watched.deadline = watched.deadline.max(reading + watched.timeout);
         }
     }
 

@@ -19,7 +19,6 @@ use tokio::sync::Notify;
 use super::clock::{Clock, Delay, OUTAGE};
 use super::deadlines::WATCHES_PER_SLICE;
 use super::report::{Attributed, Receipt};
-use super::silences::Checkpoints;
 use super::{Header, Key, Liveness, State, Term};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
@@ -139,7 +138,7 @@ impl Liveness {
         self.context.peers().health(node).is_down()
     }
 
-    pub(super) fn holds(&self, header: &Header) -> impl Future<Output = bool> + Send + use<> {
+    fn holds(&self, header: &Header) -> impl Future<Output = bool> + Send + use<> {
         let (host, proposing) = (self.context.host().clone(), self.context.propose(header));
         async move {
             let outcome = host.timeout(OUTAGE, proposing).await;
@@ -205,15 +204,10 @@ impl Liveness {
         let host = self.context.host();
         // The last leader may have confirmed any renewal.
         self.state.lock().deadlines.clock.note_failure(true);
-        self.state.lock().deadlines.shorten_marked(host.now());
-        let mut checkpoints = Checkpoints::default();
         // A barrier may pass while nothing can commit. So an expiry with no keys is tried first.
         let (mut probe, mut commits_work) = (None::<BoxFuture<bool>>, false);
         loop {
             let waiting = take(&mut *self.pending_reports.waiting.lock());
-            if !self.commit_renewals_of_marked().await {
-                return;
-            }
             let position = self.barrier().await;
             if self.state.lock().term.number != term {
                 return;
@@ -228,9 +222,6 @@ impl Liveness {
             self.renew_for_lost_reporters();
             let mut pause = CHECK_INTERVAL;
             if let Some(as_of) = position.filter(|_| is_serving && probe.is_none()) {
-                if !self.checkpoint_if_due(term, &mut checkpoints).await {
-                    return;
-                }
                 let overdue = self.state.lock().deadlines.overdue(host.now());
                 commits_work &= !overdue.is_empty();
                 if commits_work {

@@ -2,8 +2,7 @@
 //!
 //! The log holds what is watched, who leads expiry, and each expiry. Renewals stay out of it: every
 //! replica reports those of its frontends (`report.rs`) to the expiry leader (`expiry_leader.rs`).
-//! That keeps the `deadlines`, on a `clock` that runs only while clients can be heard. Between
-//! frequent outages it logs the `silences` that it has seen.
+//! That keeps the `deadlines`, on a `clock` that runs only while clients can be heard.
 
 mod clock;
 mod deadlines;
@@ -11,7 +10,6 @@ mod expiry_leader;
 mod forwarding;
 mod report;
 mod reporters;
-mod silences;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -32,7 +30,6 @@ use self::expiry_leader::PendingReports;
 use self::report::Renewals;
 use self::reporters::Reporters;
 pub use self::reporters::UNREPORTED_TIME_MAX;
-use self::silences::Silences;
 use crate::time::Time;
 
 const TERM: &[u8] = b"term";
@@ -75,11 +72,6 @@ pub enum Header {
     Claim { over: u64, by: NodeId, support: usize },
     /// Void in a later term, and for a watch that was started again at `as_of` or after.
     Expire { term: u64, as_of: Position, keys: Vec<Key> },
-    /// The log has `served` for so much longer, and these watches are marked as silent from now on. It is
-    /// void in a later term.
-    Checkpoint { term: u64, served: Duration, silent: Vec<Key> },
-    /// These have been renewed.
-    Unmark { keys: Vec<Key> },
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -142,7 +134,6 @@ impl Liveness {
             state.term =
                 Term { number: over + 1, expiry_leader: Some(by), claimants: BTreeSet::new() };
             state.hear_from_leader(self.context.host().now());
-            state.deadlines.silences.note_outage(self.context.host().now());
         }
         txn.put_value(TERM, &state.term);
         state.term.number > over
@@ -183,7 +174,6 @@ impl Liveness {
         txn.delete(&row_key(key));
         let mut state = self.state.lock();
         state.deadlines.stop(key);
-        state.deadlines.silences.unmark(txn, key);
         state.changed_until = txn.position() + 1;
     }
 }
@@ -205,9 +195,7 @@ impl Layer for Liveness {
     fn apply(&self, txn: &mut LayerTxn, header: Header, rest: Entry) -> Applied {
         let held = match header {
             Header::Claim { over, by, support } => self.apply_claim(txn, over, by, support),
-            Header::Expire { term, .. } | Header::Checkpoint { term, .. }
-                if term != self.state.lock().term.number =>
-            {
+            Header::Expire { term, .. } if term != self.state.lock().term.number => {
                 self.context.host().mark("liveness.stale_expiry");
                 false
             }
@@ -218,15 +206,6 @@ impl Layer for Liveness {
                         self.expire(txn, key, as_of, &rest)?;
                     }
                 }
-                true
-            }
-            Header::Checkpoint { served, silent, .. } => {
-                self.apply_checkpoint(txn, served, silent);
-                true
-            }
-            Header::Unmark { keys } => {
-                let silences = &mut self.state.lock().deadlines.silences;
-                keys.into_iter().for_each(|key| silences.unmark(txn, key));
                 true
             }
         };
@@ -241,7 +220,6 @@ impl Layer for Liveness {
             let (key, row) = row?;
             state.deadlines.start(wire::decode(&key[1..])?, wire::decode::<Row>(&row)?.0, now);
         }
-        state.deadlines.silences = Silences::load(view)?;
         *self.state.lock() = state;
         self.needed.notify_one();
         Ok(())
@@ -263,10 +241,6 @@ impl Liveness {
                     let position = txn.position();
                     txn.put_value(&all_started_key(asker), &Some(position));
                     let mut state = self.state.lock();
-                    let silences = &mut state.deadlines.silences;
-                    for key in Vec::from_iter(silences.marked().filter(|it| it.0 == asker)) {
-                        silences.unmark(txn, key);
-                    }
                     state.deadlines.renew_all_of(asker, self.context.host().now());
                     state.changed_until = position + 1;
                 }
@@ -274,7 +248,6 @@ impl Liveness {
                     let row: Row = (timeout, txn.position(), on_expiry);
                     txn.put_value(&row_key((asker, id)), &row);
                     let mut state = self.state.lock();
-                    state.deadlines.silences.unmark(txn, (asker, id));
                     state.deadlines.start((asker, id), timeout, self.context.host().now());
                     state.changed_until = txn.position() + 1;
                     self.needed.notify_one();

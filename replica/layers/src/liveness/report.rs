@@ -127,12 +127,6 @@ impl Liveness {
         self.renewals.lock().confirmed.unwrap_or_else(|| self.context.host().now())
     }
 
-    /// Whether the log has a watch as silent. No outage would then make up for a renewal of it that is lost,
-    /// so its client must be told nothing before that is [`confirmed`](Self::confirmed).
-    pub fn is_marked<D: Database>(&self, id: u64) -> bool {
-        self.state.lock().deadlines.silences.is_marked((const { Tag::of(D::NAME) }, id))
-    }
-
     /// Renews a watch, and waits until that has counted. `false` means that it is not watched.
     pub async fn keep_alive_confirmed<D: Database>(
         self: &Arc<Self>,

@@ -18,7 +18,6 @@ use stratum_types::NodeId;
 mod common;
 
 mod expiry_leaders;
-mod frequent_outages;
 mod outages;
 mod renewals;
 mod slow_logs;

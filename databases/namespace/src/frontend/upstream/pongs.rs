@@ -4,11 +4,10 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use stratum_host::Instant;
-use stratum_layers::liveness::{Liveness, UNREPORTED_TIME_MAX};
+use stratum_layers::liveness::UNREPORTED_TIME_MAX;
 use stratum_serving::stream::Broken;
 
 use super::Stream;
-use crate::Namespace;
 use crate::frontend::records::{Pong, down, put};
 use crate::model::SessionId;
 
@@ -33,18 +32,11 @@ impl Pings {
     }
 
     /// Those whose renewals have counted, or would be made up for if this replica were lost.
-    fn take_due(&mut self, confirmed: Instant, now: Instant, liveness: &Liveness) -> Vec<Ping> {
+    fn take_due(&mut self, confirmed: Instant, now: Instant) -> Vec<Ping> {
         let is_in_touch = now - confirmed < UNREPORTED_TIME_MAX;
         let first = std::iter::from_fn(|| self.first.pop_front_if(|it| it.taken < confirmed));
-        let mut due = Vec::from_iter(first);
-        while let Some(ping) = self.later.pop_front_if(|it| is_in_touch || it.taken < confirmed) {
-            match ping.taken >= confirmed && liveness.is_marked::<Namespace>(ping.session.number())
-            {
-                true => self.first.push_back(ping),
-                false => due.push(ping),
-            }
-        }
-        due
+        let is_due = |it: &mut Ping| is_in_touch || it.taken < confirmed;
+        first.chain(std::iter::from_fn(|| self.later.pop_front_if(is_due))).collect()
     }
 }
 
@@ -55,11 +47,7 @@ impl Stream {
         control: &mut Vec<u8>,
         confirmed: Instant,
     ) -> Result<(), Broken> {
-        let due = self.pings.take_due(
-            confirmed,
-            self.frontend.host().now(),
-            &self.frontend.backend.liveness,
-        );
+        let due = self.pings.take_due(confirmed, self.frontend.host().now());
         if due.is_empty() {
             return Ok(());
         }

@@ -23,3 +23,7 @@ A first try that is still on its way when format 9 begins may land after the que
 
 ## Test
 `retry_in_another_order_applies_twice_across_upgrade`.
+
+## A gap in the fix
+An independent tester (a model) paused a node through `finalize`, and sent it a new session's first try as it woke. It had not heard of format 9, and claimed nothing. Another node trusted the session's mark, and applied the retry too.
+A node now claims whenever the session has the mark. `retry_at_node_that_missed_finalize_applies_twice` shows it.

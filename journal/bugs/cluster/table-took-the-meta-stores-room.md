@@ -17,3 +17,7 @@ A table is refused although a majority of its own disks has room, until an opera
 
 ## Test
 `minority_writes_fill_another_majority`.
+
+## The fix's own bug
+An independent tester (a model) filled one disk of five, and cut that node from two others. The four healthy nodes then refused all rows. The full node had judged the MetaStore by the three members that it reached, and had told the others to stop.
+Now only members that say that they are full count against a group. So the guard no longer acts where dead members and full ones together leave no quorum with room. `full_and_half_cut_node_stops_healthy_shard` shows it.

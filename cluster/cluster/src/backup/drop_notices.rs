@@ -12,6 +12,7 @@ use stratum_stack::{DatasetId, WallTime};
 use stratum_types::LogId;
 
 use super::Backups;
+use super::saved_map::SavedMap;
 use crate::Node;
 
 const FOLDER: &str = "drops";
@@ -39,6 +40,22 @@ impl Request for DropNotice {
 impl DropNotice {
     pub(super) async fn is_in(self, vault: &Vault) -> Result<bool, BackupError> {
         Ok(vault.list::<3>(FOLDER).await?.iter().any(|name| name.starts_with(&self.ids())))
+    }
+
+    /// Whether a dataset, or an instance, that came after this one and after `newest` has been dropped.
+    pub(super) async fn has_successor_in(
+        self,
+        vault: &Vault,
+        newest: &SavedMap,
+    ) -> Result<bool, BackupError> {
+        let is_unseen = |&[dataset, shard, _]: &[u64; 3]| match self {
+            Self::Dataset(_) => dataset > newest.last_dataset_id.into(),
+            Self::Instance(own) => {
+                let mut seen = newest.shards.keys().chain(&newest.dropped_shards);
+                shard > own.0.into() && seen.all(|it| u64::from(it.0) != shard)
+            }
+        };
+        Ok(vault.list(FOLDER).await?.iter().any(is_unseen))
     }
 
     /// Points have shown those drops since.

@@ -129,6 +129,13 @@ impl Contents {
     /// word of the backup's own cluster. Without that, it goes by the notices of drops.
     pub async fn last(&self, fate: Option<Fate>) -> Result<Restorable, BackupError> {
         let (named, found) = self.named.as_ref().expect("it was narrowed to a name");
+        let is_dropped = found.is_dropped
+            || match fate {
+                Some(fate) => fate.is_dropped,
+                None => named.notice_for(found.id).is_in(&self.vault).await?,
+            };
+        let has_unseen_successor = found.has_unseen_successor
+            || (is_dropped && fate.is_none() && self.has_later_notice(named, found.id).await?);
         let doubt = match found.lost_map {
             Some(number) => {
                 Some(format!("{} is lost, and may have had a later one", SavedMap::name(number)))
@@ -136,18 +143,11 @@ impl Contents {
             None if fate.is_some_and(|it| it.last > Some(found.id)) => {
                 Some("a later one had that name, and is in no restore point".into())
             }
-            None if found.has_unseen_successor
-                && fate.is_none_or(|it| it.last != Some(found.id)) =>
-            {
+            None if has_unseen_successor && fate.is_none_or(|it| it.last != Some(found.id)) => {
                 Some("a later one is in no restore point, and may have had that name".into())
             }
             None => None,
         };
-        let is_dropped = found.is_dropped
-            || match fate {
-                Some(fate) => fate.is_dropped,
-                None => named.notice_for(found.id).is_in(&self.vault).await?,
-            };
         let (chosen, lack) = match named {
             _ if !is_dropped => (self.choose(Wanted::Latest).await?, None),
             Named::Dataset { database, name } => match self.at_drop(database, name, found).await {
@@ -171,6 +171,13 @@ impl Contents {
         let other = "this is an earlier one of that name, since no whole point has the last";
         let shortfall = is_other.then(|| other.to_owned()).or(doubt).or(lack).or(chosen.shortfall);
         Ok(Restorable { shortfall, ..chosen })
+    }
+
+    async fn has_later_notice(&self, named: &Named, id: u32) -> Result<bool, BackupError> {
+        let Some(newest) = self.points.newest_map().await else { return Ok(false) };
+        // A map that is lost is a doubt of its own.
+        let Some(newest) = unless_lost(newest)? else { return Ok(false) };
+        named.notice_for(id).has_successor_in(&self.vault, &newest).await
     }
 
     async fn is_closed_in(&self, chosen: &Restorable, shard: LogId) -> Result<bool, BackupError> {

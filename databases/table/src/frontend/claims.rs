@@ -6,15 +6,17 @@
 //! digest that is the same in every order, and the order of the first try.
 
 use futures::future::join_all;
-use stratum_layers::sessions::WriteId;
+use stratum_layers::sessions::{SessionId, WriteId};
 use stratum_serving::Served;
 use stratum_stack::{Failure, FailureKind, Feature, digest_of};
 use stratum_table_api::pb;
 
 use crate::{Command, Table};
 
-pub(super) fn is_needed(served: &Served<Table>, id: &pb::WriteId) -> bool {
-    (id.settled_below == 0 || id.claim) && served.common_format().has(Feature::RequestIdsAreClaimed)
+/// The `session` may show that format 9 has begun before this node has heard so.
+pub(super) fn is_needed(served: &Served<Table>, id: &pb::WriteId, session: &SessionId) -> bool {
+    (id.settled_below == 0 || id.claim)
+        && (session.is_claimed() || served.common_format().has(Feature::RequestIdsAreClaimed))
 }
 
 /// Gives the numbers of the `parts`, in the order in which they must be sent. It fails as `Invalid` if the ID is

@@ -90,7 +90,7 @@ pub(super) fn attachments(
     if let Some(id) = id {
         let parsed = write_id(frontend, permit, dataset, id)?;
         attachments.attach(parsed);
-        unclaimed = claims::is_needed(&frontend.served, id).then_some(parsed);
+        unclaimed = claims::is_needed(&frontend.served, id, &parsed.session).then_some(parsed);
     }
     if let Some(lock) = lock {
         match lock.is_shard_local {

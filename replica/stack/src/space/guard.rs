@@ -3,6 +3,7 @@
 //! A shard goes by its own quorum's disks, so it may fill a minority of them. Those may be a majority of
 //! the MetaStore's, or of an instance's. A node whose reserve is in use therefore asks whether such a
 //! group of its own still has a quorum with room. If not, it has all of its shards refuse new data.
+//! A member that is out of its reach counts as having room, since the fault may be this node's own.
 
 use stratum_net::Peers;
 use stratum_types::NodeId;
@@ -22,9 +23,11 @@ impl DiskBudget {
                 let all = QuotaGroups { groups, quorum: 0 };
                 let (answers, _) = survey(self, peers, &all).await;
                 let answers = heard.with_late_nodes(peers, &all, &answers);
-                self.set_guarded(all.groups.into_iter().any(|group| {
-                    let group = QuotaGroups { quorum: group.len() / 2 + 1, groups: vec![group] };
-                    group.room_for(Priority::Data, &answers) <= 0
+                let is_full = |node: &&NodeId| {
+                    answers.get(node).is_some_and(|it| it.room_for(Priority::Data) <= 0)
+                };
+                self.set_guarded(all.groups.iter().any(|group| {
+                    group.len() - group.iter().filter(is_full).count() <= group.len() / 2
                 }));
                 peers.host().sleep(SHORTAGE_CHECK).await;
             }

@@ -49,6 +49,7 @@ On 32 idle cores, with the cheaper apply and the second thread of a drain (below
 | two million rows | 16.7 s | 235; 255; 207 |
 | ten million rows | 72.6 s | 217; 247; 159 |
 
+Only the second went on to the closing checks of answers and replicas, which passed.
 In the last, the replica at first played no faster than the log grew, and so began a snapshot. Its donor was killed, and it went on by the log.
 
 ## What it costs

@@ -30,6 +30,9 @@ const VALUE_REAL_KEY: u8 = 4 << 3 | 1;
 const BYTES_MAX: usize = checks::WRITE_FIELDS_MAX;
 const _: () = assert!(BYTES_MAX <= ROW_BYTES_MAX && BYTES_MAX <= WRITE_COLUMNS_MAX);
 
+/// Each column's name with its whole entry of the map, in the order of the names.
+type Entries<'a> = SmallVec<[(&'a [u8], &'a [u8]); 8]>;
+
 pub(super) struct PlainPut<'a> {
     pub tag: u64,
     /// It may not be UTF-8.
@@ -38,8 +41,7 @@ pub(super) struct PlainPut<'a> {
     pub partition: &'a [u8],
     pub sort: &'a [u8],
     if_version: Option<u64>,
-    /// Each name with its whole entry of the map, in the order of the names.
-    columns: SmallVec<[(&'a [u8], &'a [u8]); 8]>,
+    columns: Entries<'a>,
     message: &'a Bytes,
 }
 
@@ -90,8 +92,8 @@ fn parse_id(mut id: &[u8], message: &Bytes) -> Option<WriteId> {
 }
 
 /// It takes only entries that would be encoded just so again.
-fn parse_columns(mut put: &[u8]) -> Option<SmallVec<[(&[u8], &[u8]); 8]>> {
-    let mut columns = SmallVec::<[_; 8]>::new();
+fn parse_columns(mut put: &[u8]) -> Option<Entries<'_>> {
+    let mut columns = Entries::new();
     while !put.is_empty() {
         let entry = fields::take(PUT_COLUMN, &mut put)?;
         let mut rest = entry;

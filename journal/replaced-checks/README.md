@@ -78,3 +78,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [Two checks of the witness were relaxed too far](two-checks-of-the-witness-that-were-too-loose.md)
 - [Edits that a second reader asked for, and that are not made yet](readings-with-edits-left.md)
 - [A session's ID is one byte longer](a-session-that-is-one-byte-longer.md)
+- [The window's model of a flood was eased, and is strict again](the-windows-flood-was-eased.md)

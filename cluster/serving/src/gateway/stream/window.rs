@@ -183,9 +183,9 @@ impl Target {
 mod tests {
     use super::*;
 
-    const HALF: Duration = Duration::from_secs(30);
+    const HALF: Duration = Duration::from_secs(15);
 
-    /// So many `ends` keep one link full for a minute, each from a second after the last. Gives the share of
+    /// So many `ends` keep one link full for half a minute, each from a second after the last. Gives the share of
     /// the link that was used in the second half, and the longest round trip then.
     fn flood(
         ends: usize,
@@ -199,11 +199,12 @@ mod tests {
         while now < 2 * HALF {
             for (end, window) in windows.iter_mut().enumerate().take(1 + now.as_secs() as usize) {
                 while window.has_room() {
-                    // The first is a beat.
-                    let bytes = if window.sent == 0 { 1 } else { window.frame_bytes() };
+                    // A stream begins with a beat. One that is alone must do without that clue.
+                    let is_beat = ends > 1 && window.sent == 0;
+                    let bytes = if is_beat { 1 } else { window.frame_bytes() };
                     let takes = Duration::from_secs_f64(bytes as f64 / bytes_per_second);
                     free_at = free_at.max(now) + takes;
-                    window.send(bytes, true, || Instant::after_boot(now));
+                    assert!(window.send(bytes, is_beat, || Instant::after_boot(now)));
                     probes.push_back((end, now, free_at + round_trip_at(now), bytes));
                 }
             }

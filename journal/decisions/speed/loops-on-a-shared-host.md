@@ -41,6 +41,9 @@ In turn with 0.7.0, in scenes of 4 s. **The ratio is 0.90, where it was 1.5 to 1
 | no cap | 10.0, 5.0, 5.7 | 3.74, 3.84, 3.94 | 5.0, 4.7, 5.0 | 3.76, 3.70, 3.57 |
 | capped | 8.8, 8.2, 8.3 | 3.81, 4.20, 4.14 | 9.9, 7.5, 6.2 | 3.81, 4.01, 3.32 |
 
+**A plain build with the day's other changes (b0b8f245) has not repeated that.** It gave 40, 57 and 5.8 ms against 7.2, 10.3 and 7.6, a ratio of 5.3. The referee was 20 and 34 ms late in the two slow runs, and at most 1 ms in the other four.
+In a second series both builds failed calls, and we found compilers and tests running on the same cores. They probably spoiled the first too, but we did not look then.
+
 Half of 0.7.0's figure is less than the p99 with no cap. What is left above that is the rule's own probing: it needs some stalls to know that the host is still shared. And on six cores each added loop waits for one.
 
 Two more series took turns with the build before, e864ecb3:
@@ -103,7 +106,7 @@ Five nodes had 19 cores and the referee 13, with data on disk. Each cell has the
 | read rounds 0.55 ms apart, not 0.9 | 5.8, 6.5 | 10.5, 11.3 |
 | drains and compactions at nice 19 | 6.7, 5.4 | 10.9, 11.2 |
 
-No scene was under 5 ms. The leader had six or seven loops, which hardly waited for a core, and the referee was 0.7 to 1.0 ms late at its p99. A read round took 0.65 ms and its wait for apply 0.2, in the mean.
+The whole run of 60 s was not repeated. No scene was under 5 ms. The leader had six or seven loops, which hardly waited for a core, and the referee was 0.7 to 1.0 ms late at its p99. A read round took 0.65 ms and its wait for apply 0.2, in the mean.
 One second had a p99 of 196 ms, in a scene with a drain and with no CPU withheld. The writes' p99 was 461 ms there, so we suspect the disk that all five share.
 The leader's threads yielded 60,000 to 120,000 times a second for contended locks. At 420,000 those locks took 2.5% of its CPU: half were the namespace's, a sixth the inbox's and a quarter the loops' own.
 

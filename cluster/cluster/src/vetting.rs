@@ -56,7 +56,6 @@ impl Node {
             let is_idle = question.0.is_empty();
             let excused = if is_idle { Excused::default() } else { self.excused() };
             self.peers().distrust().change(|nodes| {
-                nodes.retain(|it| excused.drained.contains(it));
                 nodes.extend(&excused.removed);
                 nodes.extend(excused.drained.iter().filter(|_| is_first));
             });
@@ -68,7 +67,7 @@ impl Node {
                 biased;
                 _ = known.changed() => {}
                 () = self.until_map(|_| self.excused() != excused), if !is_idle => {}
-                () = self.keep_vetting_callers(&excused.drained, &question) => {}
+                () = self.keep_vetting_callers(&excused.removed, &question) => {}
             }
         }
     }
@@ -86,12 +85,13 @@ impl Node {
         }
     }
 
-    /// Most drained nodes are switched off, so one is asked again only once it has called.
-    async fn keep_vetting_callers(&self, drained: &BTreeSet<NodeId>, question: &AwaitAllGrants) {
+    /// Most drained nodes are switched off, so one is asked again only once it has called. So is one whose drain
+    /// was cancelled: only its answer ends the distrust.
+    async fn keep_vetting_callers(&self, removed: &BTreeSet<NodeId>, question: &AwaitAllGrants) {
         loop {
             let callers = self.peers().distrust().turned_away().await;
             join_all(
-                callers.intersection(drained).map(|&node| self.vet(node, question, CONFIRM_WAIT)),
+                callers.difference(removed).map(|&node| self.vet(node, question, CONFIRM_WAIT)),
             )
             .await;
             self.host().sleep(ASK_PAUSE).await;

@@ -34,3 +34,4 @@ The archive has the same bytes in both. Only the first and the third option abov
 ## A gap in the fix
 An independent tester (a model) made a dropped table again while no points were taken, wrote to it and dropped it. Another cluster restored the earlier table unasked, since it looked only for that one's notice.
 A notice for an ID that the newest map does not know now makes it ask. A notice has no name, so it also asks after such a drop of another table. `remade_table_restored_elsewhere_as_its_namesake` shows it.
+At first it looked for those only if it knew of the earlier table's drop, which a second tester hid too: `remade_table_hidden_by_unnoticed_drop`.

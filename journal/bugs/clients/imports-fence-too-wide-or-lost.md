@@ -20,3 +20,8 @@ Such a client cannot fence the earlier run off, so a new name would bring the lo
 The bookmark now notes that, unless an earlier run ended in doubt, and `--restart` then takes a new lock. After any other end the client is still denied, as it must be, and is now told why.
 
 The tests are `renamed_import_lock_fences_nothing`, `import_keeps_forbidden_lock` and `restarted_import_keeps_forbidden_lock`.
+
+## A small run forgot the lock
+An independent tester (a model) interrupted an import beside a hung node, imported one row with `--restart`, and then the whole file. When the node woke, up to 254 of 7,000 rows went back.
+A run fences only the shards that it writes, and the small one had deleted the bookmark with the lock's name. A run that follows one in doubt now leaves the lock in the bookmark, which so stays until someone deletes it.
+To fence every shard would need a right to each, which a client with a prefix lacks. `small_import_forgets_unfenced_run` shows it.

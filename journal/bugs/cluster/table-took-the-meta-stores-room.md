@@ -20,4 +20,6 @@ A table is refused although a majority of its own disks has room, until an opera
 
 ## The fix's own bug
 An independent tester (a model) filled one disk of five, and cut that node from two others. The four healthy nodes then refused all rows. The full node had judged the MetaStore by the three members that it reached, and had told the others to stop.
-Now only members that say that they are full count against a group. So the guard no longer acts where dead members and full ones together leave no quorum with room. `full_and_half_cut_node_stops_healthy_shard` shows it.
+Our first answer, fa84e9bf, counted only members that say that they are full. A second tester then killed one member and let a table fill two more, which stopped the MetaStore.
+Now members out of reach count against a group once two are full, so no one node can stop a shard. Two dead members and one full one are still not guarded against.
+`full_and_half_cut_node_stops_healthy_shard` and `table_fills_majority_beside_dead_member` show the two.

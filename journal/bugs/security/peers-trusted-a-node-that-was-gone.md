@@ -24,3 +24,7 @@ For drained nodes it needs format 9, since those of 0.8.0 cannot answer. Such a 
 
 ## Tests
 `unheard_drain_outlives_revoke` and `removed_node_outlives_revoke`.
+
+## A gap in the fix
+An independent tester (a model) cancelled the drain of a node that had never heard of a revoke. Its peers trusted it again at once, and the revoked client wrote through it. Now only the node's own answer ends the distrust.
+A peer keeps that in memory, so one that restarts after the cancellation trusts the node again. `cancelled_drain_revives_revoked_right` shows the mended case.

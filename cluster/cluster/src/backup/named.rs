@@ -135,7 +135,7 @@ impl Contents {
                 None => named.notice_for(found.id).is_in(&self.vault).await?,
             };
         let has_unseen_successor = found.has_unseen_successor
-            || (is_dropped && fate.is_none() && self.has_later_notice(named, found.id).await?);
+            || (fate.is_none() && self.has_later_notice(named, found.id).await?);
         let doubt = match found.lost_map {
             Some(number) => {
                 Some(format!("{} is lost, and may have had a later one", SavedMap::name(number)))

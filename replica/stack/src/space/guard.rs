@@ -3,13 +3,13 @@
 //! A shard goes by its own quorum's disks, so it may fill a minority of them. Those may be a majority of
 //! the MetaStore's, or of an instance's. A node whose reserve is in use therefore asks whether such a
 //! group of its own still has a quorum with room. If not, it has all of its shards refuse new data.
-//! A member that is out of its reach counts as having room, since the fault may be this node's own.
+//! While no other member is full, those out of its reach count as having room, since all of the fault may be its own.
 
 use stratum_net::Peers;
 use stratum_types::NodeId;
 
 use super::quota::{Heard, SHORTAGE_CHECK, survey};
-use super::{DiskBudget, Priority, QuotaGroups};
+use super::{DiskBudget, Headroom, Priority, QuotaGroups};
 
 impl DiskBudget {
     /// Guards the reserve for each of `groups` that this node is in. It asks nothing while there is room.
@@ -23,11 +23,13 @@ impl DiskBudget {
                 let all = QuotaGroups { groups, quorum: 0 };
                 let (answers, _) = survey(self, peers, &all).await;
                 let answers = heard.with_late_nodes(peers, &all, &answers);
-                let is_full = |node: &&NodeId| {
-                    answers.get(node).is_some_and(|it| it.room_for(Priority::Data) <= 0)
-                };
                 self.set_guarded(all.groups.iter().any(|group| {
-                    group.len() - group.iter().filter(is_full).count() <= group.len() / 2
+                    let rooms = group.iter().filter_map(|node| answers.get(node));
+                    let (roomy, full): (Vec<&Headroom>, Vec<_>) =
+                        rooms.partition(|it| it.room_for(Priority::Data) > 0);
+                    let usable =
+                        if full.len() > 1 { roomy.len() } else { group.len() - full.len() };
+                    usable <= group.len() / 2
                 }));
                 peers.host().sleep(SHORTAGE_CHECK).await;
             }

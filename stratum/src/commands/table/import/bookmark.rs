@@ -191,10 +191,17 @@ impl Bookmark {
         format!("The first {} lines are imported; {next}", self.place.lines)
     }
 
-    /// Returns how many rows there were.
-    pub fn finish(self) -> anyhow::Result<u64> {
-        self.path.iter().try_for_each(fs::remove_file)?;
-        Ok(self.place.rows)
+    /// Returns how many rows there were. This run may have left out shards that an earlier one's writes are
+    /// still on their way to. The lock then stays, for the next run to fence those off.
+    pub fn finish(mut self) -> anyhow::Result<u64> {
+        let Place { rows, lock, run, .. } = std::mem::take(&mut self.place);
+        if self.follows_doubt {
+            self.place = Place { lock, run, ..Place::default() };
+            self.save()?;
+        } else {
+            self.path.iter().try_for_each(fs::remove_file)?;
+        }
+        Ok(rows)
     }
 
     fn save(&self) -> anyhow::Result<()> {

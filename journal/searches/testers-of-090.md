@@ -28,3 +28,27 @@ The gate that a stopping node closes, the fixes for databases of one's own, the 
 - Nodes wrote into a vacated archive folder in 3 of 22 outages. `table restore` can say that no point has a table, 3 s before one has. An `instance restore` after a drop once found its port in use.
 - A node with 16 shards passed 3 GB around the start of a backup, once, on 0.8.0.
 - A restore of a custom database's backup by the plain program says why it cannot, and keeps retrying.
+
+## The changes for speed, and the second group of fixes
+Four more testers, who are models, read these changes and tried them at b0b8f245 and bdce6c25. They found ten bugs.
+
+| part | found | still open |
+| --- | --- | --- |
+| apply, catching up, rounds and loops | 0 | |
+| the namespace's speed, distance and leases | 3 | Two showed that [a fix](../bugs/replica/frequent-outages-kept-the-dead-alive.md) was incomplete, and one that it ended live sessions. It is undone, so the old bug is open. |
+| restores, rights, disks and health | 3 | none |
+| the fixes of those, and imports | 4 | a part of one: a cancelled drain, after a peer's restart |
+
+- The witness recorded 1.6 million calls in their runs, also beside nodes of 0.8.0, and no promise broke.
+- 21,196 writes of about 240 rows each, and 43,647 scans, matched an exact model through kills, wipes and splits. 56,400 odd puts got the same answers as from 0.8.0.
+- Over two million pipelined ZooKeeper calls kept their order and their watches. Live sessions expired in three of eleven such runs, which the tester put down to its own starved client.
+
+No tester has tried the fixes of the last four finds. These leads are left:
+
+- An outage of the archive, with kills and pauses, left a gap of 84 s in the restore points.
+- A lagging replica's snapshot fetched tiny increments for 15 s on an idle log, after a trim had passed it.
+- One flood fell from 56,000 calls a second to 2,300 on badly crowded cores. It was not compared with the earlier build.
+- A gateway that gives up a flood may drop light lasting watchers, if the flood is of one-time watches.
+- A table that is unfinished in an archive's newest map escapes the search for later notices. A session's mark may outlast a `recover` that undoes `finalize`.
+- The Python client forgets the other clusters that it has seen when it follows a restore.
+- `held_upgrade` crashed in three of four runs on crowded cores, also before these changes, when ZooKeeper hung up in a large multi.

@@ -52,7 +52,7 @@ The shares are of all 156 machines of servers, up to the 90%. *Sending* is the s
 
 | | tables done, of 2,025,000 a second | shed; failed | servers' cores | median shard's reads, p50/p99 in ms | namespace done, of 225,000 | failed | its reads; writes |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| echo | all | 0; 0 | 35, with what the loading had left | 17/37 | | | |
+| echo | all | 0; 0 | 35 | 17/37 | | | |
 | just after loading, 20 s | all | 0; 0 | 158 | 39/90 | 224,988 | 74 | 21/995; 30/1,557 |
 | **steady**, 30 s | all | 0; 0 | 154 | 35/75 | 224,991 | 22 | 19/616; 27/791 |
 | 21 cut off, 25 s | 1,964,000 | 0; 999,957 | 159 | 40/90 | all | 5 | 21/662; 29/868 |
@@ -72,7 +72,7 @@ The second steady phase took 180 cores, or 12,500 calls a core, since compaction
    Loops have 58% of the CPU, and cold reads 15%. Each of the 32 clients calls each shard 200 times a second with about four calls, so we guess that those packets are now the fixed cost.
 2. **The idle third is still on the wrong machines.** Those with no leader were 54% idle. Those with one were 23% idle, and 4.3 threads waited for a core.
 3. **One full gateway sets the namespace's p99**, which was 616 ms where it had been 83. Its calls took 238 ms on average, a second one's 91, and the other 22 gateways' 7 to 33. Both also led a table's shard, and the first had 28% of its CPU withheld.
-   Founding had put five shards wholly on gateways, so their leaders had nowhere better to go. We did not run 0.8.0 on these machines, so we cannot rule out a regression.
+   Founding had put four shards wholly on gateways, so their leaders had nowhere better to go. We did not run 0.8.0 on these machines, so we cannot rule out a regression.
 4. **The loading went worse.** Followers fetched 70 snapshots in it, where the last run looked for 30 in all. Nodes that share a disk now refuse rows sooner, by design, and keep more log for a follower that lags. The run cannot tell those from the machines.
 5. **Sessions at lost gateways fail until their clients notice**, and twice the load is still too much for the namespace.
 6. **A plain partition is still logged as a fault of the MTU**, 1,375 times.

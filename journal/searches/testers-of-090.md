@@ -30,7 +30,7 @@ The gate that a stopping node closes, the fixes for databases of one's own, the 
 - A restore of a custom database's backup by the plain program says why it cannot, and keeps retrying.
 
 ## The changes for speed, and the second group of fixes
-Four more testers, who are models, read these changes and tried them at b0b8f245 and bdce6c25. They found ten bugs.
+Five more testers, who are models, read these changes and tried them at b0b8f245, bdce6c25 and 24aa2268. They found eleven bugs.
 
 | part | found | still open |
 | --- | --- | --- |
@@ -38,12 +38,13 @@ Four more testers, who are models, read these changes and tried them at b0b8f245
 | the namespace's speed, distance and leases | 3 | Two showed that [a fix](../bugs/replica/frequent-outages-kept-the-dead-alive.md) was incomplete, and one that it ended live sessions. It is undone, so the old bug is open. |
 | restores, rights, disks and health | 3 | none |
 | the fixes of those, and imports | 4 | a part of one: a cancelled drain, after a peer's restart |
+| the fixes of those in turn, for five minutes | 1 | `copied_bookmark_fences_finished_import`, which the fix of imports brought |
 
 - The witness recorded 1.6 million calls in their runs, also beside nodes of 0.8.0, and no promise broke.
 - 21,196 writes of about 240 rows each, and 43,647 scans, matched an exact model through kills, wipes and splits. 56,400 odd puts got the same answers as from 0.8.0.
 - Over two million pipelined ZooKeeper calls kept their order and their watches. Live sessions expired in three of eleven such runs, which the tester put down to its own starved client.
 
-No tester has tried the fixes of the last four finds. These leads are left:
+No tester has tried the last rule for guarding a reserve. These leads are left:
 
 - An outage of the archive, with kills and pauses, left a gap of 84 s in the restore points.
 - A lagging replica's snapshot fetched tiny increments for 15 s on an idle log, after a trim had passed it.

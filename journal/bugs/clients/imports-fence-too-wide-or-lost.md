@@ -25,3 +25,4 @@ The tests are `renamed_import_lock_fences_nothing`, `import_keeps_forbidden_lock
 An independent tester (a model) interrupted an import beside a hung node, imported one row with `--restart`, and then the whole file. When the node woke, up to 254 of 7,000 rows went back.
 A run fences only the shards that it writes, and the small one had deleted the bookmark with the lock's name. A run that follows one in doubt now leaves the lock in the bookmark, which so stays until someone deletes it.
 To fence every shard would need a right to each, which a client with a prefix lacks. `small_import_forgets_unfenced_run` shows it.
+It has a cost, which the next tester found: a copy of a bookmark that was kept falls behind the lock's token, and its import is refused. That is open, as `copied_bookmark_fences_finished_import`.

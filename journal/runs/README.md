@@ -38,3 +38,4 @@ Measurements and checks of earlier builds. [The benchmarks](../../docs/benchmark
 - [The other goals](other-goals.md), each with its command and its last run
 - [Overlapping faults](overlapping-faults-at-06c95cc3.md), at 06c95cc3
 - [What the fixes of 0.9.0 cost](cost-of-the-fixes-at-32b88dd0.md), at 32b88dd0, with a backup running
+- [The floors of speed at bdce6c25](floors-at-bdce6c25.md), plain and guided, in turn with 06c95cc3

@@ -1,6 +1,6 @@
 # The floors of speed at bdce6c25
 
-*2027-01-10.* Five nodes with default settings, on a virtual machine of 32 EPYC cores, in turn with 0.8.0 (06c95cc3). No answer was wrong. **No floor is shown to be met by these runs.**
+*2027-01-10.* Five nodes with default settings, on a virtual machine of 32 EPYC cores, in turn with 0.8.0 (06c95cc3). No answer was wrong. **The floor for tails is met, and many clients cost what they did. The other six are missed.**
 Cells list the runs in order. A star marks a round in which the host withheld CPU, which is counted for the round and not for each workload.
 
 ## Guided builds
@@ -42,11 +42,21 @@ This was another such machine. **bdce6c25 has only two runs**, for lack of time.
 | the longest stall, ms | 1,138, 1,061, 1,130 | 1,029, 1,037 | 250: **missed** |
 | the largest node's peak, MiB | 2,641, 2,619, 2,554 | 2,696, 2,694 | |
 
+## Tails
+[The customer's stand-in for a shared host](../decisions/speed/loops-on-a-shared-host.md) ran plain builds of 0.7.0 and of 24aa2268 in turn, on eight cores of an idle machine. Cells are the reads' p99 in ms.
+
+| scene | 0.7.0 | 24aa2268 | |
+| --- | --- | --- | --- |
+| quiet | 4, 5.2, 4.3 | 3.4, 4.1, 3.6 | |
+| random freezes, and late wakes | 20, 28, 25 | 27, 23, 18 | no clear gain |
+| each loop is capped at half a core | 8.1, 7.5, 7.3 | 4.1, 4.6, 3.9 | **0.54**: the floor of 1.0 is met, and the aim of 0.5 nearly |
+
+An incremental build had given 0.90. A series of b0b8f245 gave 5.3, with the referee up to 34 ms late, at a time when compilers were seen on its cores.
+
 ## Not run on this build
 | | earlier, incremental builds | floor |
 | --- | --- | --- |
 | [Ten million rows, and a donor that dies](../decisions/speed/the-cheaper-way-back.md) | One run, without its closing checks: healthy in 73 s, at 64% of the puts | 120 s: met. 80%: **missed** |
-| [The reads' p99 over 0.7.0's, with capped loops](../decisions/speed/loops-on-a-shared-host.md#the-result) | 0.90, from three scenes of 4cc26e7a | 1.0: met there |
 | [60,000 sessions at 225,000](../decisions/speed/what-a-zookeeper-call-costs.md#renewals-held-up-the-barriers) | 16, 14 and 32 ms, with six gateways and CPU withheld | 10 ms: **missed** |
 
 ## What stands in the way

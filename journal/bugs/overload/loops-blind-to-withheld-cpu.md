@@ -24,3 +24,5 @@ More threads and up to a tenth more CPU while the host withholds it. A loop that
 
 ## What is open
 The sixfold gap on the real host was not reproduced, so we cannot say that it is gone.
+
+On an idle machine, a plain build's p99 with capped loops was [0.54 of 0.7.0's](../../runs/floors-at-bdce6c25.md#tails).

@@ -79,4 +79,3 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [Edits that a second reader asked for, and that are not made yet](readings-with-edits-left.md)
 - [A session's ID is one byte longer](a-session-that-is-one-byte-longer.md)
 - [The window's model of a flood was eased, and is strict again](the-windows-flood-was-eased.md)
-- [A split that has begun is known by its parent](a-split-that-has-begun.md)

@@ -397,8 +397,7 @@ fn a_split_that_is_caught_half_way_loses_no_rows_and_holds_no_log() {
     cluster.kill(replicas[0]);
     eventually(|| {
         stratum(&cluster, &["shard", "split", "s1"]).output()?;
-        let shards = cluster.status()?.shards;
-        ensure!(shards.iter().any(|it| it.status.splitting.is_some()), "the split has not begun");
+        ensure!(cluster.status()?.shards.len() == 2, "the split has not begun");
         Ok(())
     })
     .unwrap();

@@ -69,8 +69,7 @@ impl Node {
         set("cluster_nodes", "Nodes on the map", map.nodes.len() as u64);
         let lost = map.roll.lost.difference(&map.roll.draining).count();
         set("cluster_nodes_lost", "Nodes that are being replaced", lost as u64);
-        let shards = map.shards.keys().filter(|&&shard| !map.awaits_fork(shard)).count();
-        set("cluster_shards", "Shards on the map", shards as u64);
+        set("cluster_shards", "Shards on the map", map.shards.len() as u64);
         set("cluster_shards_moving", "Shards on their way to other nodes", moving as u64);
     }
 }

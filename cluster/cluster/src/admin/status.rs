@@ -238,9 +238,6 @@ impl Node {
         let (mut reports, mut datasets) = (census.reports(), datasets_by_shard(map));
         let describe = |(&id, record)| {
             let reports = reports.remove(&id).unwrap_or_default();
-            if map.awaits_fork(id) && reports.values().all(|it| it.playing.is_none()) {
-                return None;
-            }
             let status = describe(id, record, map.chains.get(&id)?, &reports, census);
             let datasets = datasets.remove(&id).unwrap_or_default();
             let down = why_down(&status, &reports, meta_store_down);

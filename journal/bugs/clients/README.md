@@ -54,3 +54,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A transaction forgot the fence of a row that it had read before](transaction-forgot-a-fence.md)
 - [A retry in another order took effect twice across the upgrade](retry-in-another-order-across-the-upgrade.md)
 - [A client took a new cluster at its seed's address for a restore](seed-led-into-a-new-cluster.md)
+- [A redirect hid why a bare log waits](redirect-hid-why-a-log-waits.md)

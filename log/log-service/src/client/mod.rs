@@ -111,14 +111,24 @@ impl Log {
     where
         F: Future<Output = Result<Response<T>, Status>>,
     {
-        let began = Instant::now();
+        let (began, mut last_reason) = (Instant::now(), String::new());
         loop {
             match call(self.connect()?, self.name.clone()).await {
                 Ok(answer) => {
                     self.learn_cluster(answer.metadata());
                     return Ok(answer.into_inner());
                 }
-                Err(status) => self.recover(&status, began).await?,
+                // A node that only names the log's hosts does not know why those refuse.
+                Err(status) if status.metadata().contains_key(HOSTS_KEY) => {
+                    self.recover(&status, began).await.map_err(|mut failure| {
+                        failure.message += &last_reason;
+                        failure
+                    })?
+                }
+                Err(status) => {
+                    last_reason = format!("; before that, {}", root_cause(&status));
+                    self.recover(&status, began).await?
+                }
             }
         }
     }
